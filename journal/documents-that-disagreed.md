@@ -12,7 +12,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B1 | P58 and the help let any run be the default, and the manual only an operator's | Settled. They predated submitters, and now agree with P142 |
 | B2 | P128 left `substeps` out of a step's time | Settled. It predated substeps, and now has the formula of P254 |
 | B3 | The table of errors had no 409 | Settled. It has the row |
-| B4 | P36 says that `latest` never gets a 404, but a waiting branch gives one | **Open.** [The code still does](bugs/waiting-branch-refuses-its-past.md) |
+| B4 | P36 says that `latest` never gets a 404, but a waiting branch gives one | [Fixed in the code](bugs/latest-of-a-waiting-run.md). **Open** only for a run that has failed before its first step, where waiting cannot help |
 | B5 | P63 gives a pin of over an hour a 429, and `openapi.json` a 400 | **Open.** The code says 400, since waiting cannot help. P63 keeps its words |
 | B6 | `leave` could go ahead without the copies of P149 | [Fixed in the code](bugs/leave-without-the-copies.md) for `leave NAME`. **Open** for `leave --dir`, which succeeds with one copy elsewhere |
 | B7 | The least `--disk` was 300 MB or 200 MB | Settled. P73 and the help have the stronger 200 MB |
@@ -25,7 +25,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B14 | A flood can take more than the fifth of P102 | **Open,** as [a known issue](bug-floods-slow-the-run.md) |
 | B15 | P15 has no exception for a run's first steps | **Open,** as [a known issue](bug-gaps-pass-their-bound.md) |
 | B16 | A side run's fault ended the epoch, against P256 | [Fixed in the code](bugs/side-run-ends-every-epoch.md) |
-| B17 | The next turn is that of the run "submitted next" (P86), or of the earliest that wants steps (P244) | **Open.** They differ only once an earlier run has been resumed, and the manual follows P244 |
+| B17 | The next turn is that of the run "submitted next" (P86), or of the earliest that wants steps (P244) | Settled with no change. They differ only once an earlier run has been resumed, and no code can then keep both. P244 is the rule, and P86 its summary for runs that take their turns in order |
 | B18 | P96 let a token change only pins and replays | Settled. It predated series, and now names a token's own |
 | B19 | P97 let only the operator's key give commands | Settled. It predated P139 and P142, and now names them |
 | B20 | P97 accepts a signature once, but a hostile member can repeat a signed read, upload or `trust-disks` on each other server | **Open** |
@@ -53,7 +53,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | C4 | Three metrics said that they count all runs | Settled. They say that they count the operator's, since submitters' runs must raise no alert (P262) |
 | C5 | `openapi.json` lacked `current` on `/v1/status`, and three routes under `/v1/admin` | Settled. It has them |
 | C6 | A submitter's run that keeps steps or snapshots needs an end | Settled. The guide says so |
-| C7 | `silent_servers` is a number, and was said to name the servers | The manual now says that it counts them. Clients of 0.6 read it as a number, so it stays one. The names that P371 suggests are **open** |
+| C7 | `silent_servers` is a number, and was said to name the servers | Fixed in the code. Clients of 0.6 read it as a number, so the names are in `silent_server_names`. `test_the_list_names_the_servers_that_gave_none` shows them |
 | C8 | A paused run's series says `computing`, where P272 promises `blocked` | Fixed in the code. New clients wait out a pause, but those of 0.6 now give up on it, as the changelog says |
 | C9 | Python raises `Unavailable` before `patience_s` if no address has ever answered | **Open,** against P106 and P429 |
 | C10 | P37 says that there is never a 500, and the table lacked 505 | The table has 505. P37 stays: the code answers 500 to an unexpected exception, and any request that causes one is a bug |

@@ -12,4 +12,4 @@
 
 **The cost.** A waiting branch's history lacks the commits after that step, which the parent's history still shows. Its tracks need a round trip to the leader.
 
-**What stays as it was.** The branch's first step and `latest` answer 404 until it has committed that step, as for every run that has not begun. No answer under the branch's name has shown that step before.
+**What stays as it was.** The branch's first step answers 404 until it has committed that step, as for every run that has not begun. So did `latest`, [until later](latest-of-a-waiting-run.md). No answer under the branch's name has shown that step before.

@@ -187,6 +187,7 @@ def test_a_branch_that_waits_for_its_turn_has_its_parents_steps(start_pool):
     assert runs.get("branch", "record")["digests"] == runs.get("main", "record?to=19")["digests"]
     assert runs.digests("branch") == runs.digests("main")[:11], "it must end with a step that stays"
     assert {runs.ask("branch", route).status for route in ("tracks?ids=5&from=20", "record?from=20")} == {404}
+    assert runs.pool.request("/v1/runs/branch/steps/latest/sums").status == 503, "a 404 would be final"
     runs.operate("stop", "--run", "busy")
     runs.wait_for("branch")
     assert runs.get("branch", "tracks?ids=5")["steps"] == [0, 10, 20, 22]

@@ -261,3 +261,11 @@ def test_a_hung_server_delays_snapshots_once_and_not_for_each_run(tmp_path):
             wait_until(lambda: 1 in steps_on_disk(tmp_path, "*/snapshots/*"), "the snapshot", 45)
         finally:
             hung.kill()
+
+
+def test_the_list_names_the_servers_that_gave_none(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        write_snapshots(labs)
+        labs.servers["c"].kill()
+        listing = get_json(labs, "/v1/snapshots")
+        assert (listing["silent_servers"], listing["silent_server_names"]) == (1, ["c"])

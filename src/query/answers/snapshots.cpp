@@ -120,8 +120,13 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
           .push_back(marked({{"name", name}, {"bytes", file.bytes()}, {"url", url}}, standing));
     }
   }
+  std::set<std::string> silent_names;
+  for (const pb::MemberEntry& member : view.config->members()) {
+    if (listing.silent.contains(server_id(member.server().name()))) silent_names.insert(member.server().name());
+  }
   return json_response({{"pending", has_run && snapshots_pending(view)},
                         {"silent_servers", listing.silent.size()},
+                        {"silent_server_names", silent_names},
                         {"files", std::move(whole_list)},
                         {"incomplete_files", std::move(incomplete_list)},
                         {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
