@@ -56,7 +56,8 @@ def test_commands_without_a_name_mean_the_run_at_work(start):
     assert "waits for its turn" in submitted.stderr
     waiting = runs.get("second", "status")
     assert waiting["step"] is None and waiting["run"]["stage"] == "queued" and "run first" in waiting["waiting"]
-    assert runs.ask("second", "steps/latest").status == 404
+    assert [runs.pool.request(f"/v1/runs/second/steps/{step}").status for step in ("latest", "newest")] == [503, 503]
+    assert runs.ask("second", "steps/0").status == 404
     assert runs.ask(None, "status").headers["Driftwell-Run"] == "first"
 
     assert "run first is paused" in runs.operate("pause").stderr
