@@ -227,7 +227,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [`bound` and `groups` can lose much of a merging galaxy's mass in single steps (open)](bug-unbinding-runs-away.md)
 - [A new leader gives the snapshots of absent servers a third copy (open)](bug-new-leader-makes-third-copies.md)
 - [`remove` can refuse a dead server for a snapshot that it does not have (open)](bug-remove-doubts-without-need.md)
-- [A newcomer that has just been stopped lets another lab get half of the votes (open)](bug-stopped-newcomer-lends-its-vote.md)
 - [Repair can take a crowded disk beyond 85% (open)](bug-repair-can-pass-its-limit.md)
 - [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
@@ -247,7 +246,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [The potentials of millions of particles take minutes (open)](bug-many-potentials-are-slow.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
-- [A needed server that is far behind gets all its commits in one append (open)](bug-needed-server-gets-all-commits-at-once.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)
 - [A pool of three machines takes no file while one is down](bug-no-file-with-a-server-down.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
