@@ -323,6 +323,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
 - [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
+- [A needed server that was far behind got all its commits in one message](needed-server-gets-all-commits-at-once.md)
 - [Nothing bounded the histories of finished runs](metadata-log-has-no-bound.md)
 - [A returning server waited for commits that were not coming](piece-awaited-in-vain.md)
 - [Moving a pool to new servers lost old digests](removal-took-the-digests.md)
@@ -599,4 +600,6 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A copy with an unreadable sector counted as sound](unreadable-sector.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](waiting-branch-refuses-its-past.md)
+- [`latest` of a run that waited for its turn got a 404](latest-of-a-waiting-run.md)
+- [A newcomer that had just been stopped let another lab get half of the votes](stopped-newcomer-lends-its-vote.md)
 - [280 waiting runs kept servers from rejoining](waiting-runs-freeze-the-pool.md)
