@@ -61,6 +61,9 @@ class FullStage(Stage):
 
     def _wrap_start(self, server, environment):
         plain_start = server.start
+        if self._options.own_snapshots:
+            at = server.command.index("--snapshot-dir")
+            del server.command[at:at + 2]
 
         def start(*flags, **popen_options):
             if self._is_recording:
@@ -121,6 +124,10 @@ class FullStage(Stage):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._further_clients.wait(FINAL_READING_S)
             self.note("further clients ended", status=self._further_clients.returncode)
+        if self._options.own_snapshots:
+            self.note("snapshot files", files=[(machine.lab, path.parent.name.removeprefix("run-"), path.name)
+                                               for machine in self.machines
+                                               for path in machine.dir.glob("snapshots/run-*/snapshot_*.hdf5")])
 
 
 def run_inside_namespaces(options, record):
@@ -147,6 +154,8 @@ def main():
     parser.add_argument("--patient", action="store_true", help="add clients that ask for a named step until they get it")
     parser.add_argument("--groups", action="store_true", help="add a client that waits for catalogues of groups")
     parser.add_argument("--series", action="store_true", help="add a client that orders, awaits and deletes series")
+    parser.add_argument("--own-snapshots", action="store_true",
+                        help="keep snapshots in each server's own folder, as a real pool does, and check their copies")
     parser.add_argument("--memory", metavar="SIZE", help="every server's --memory")
     parser.add_argument("--disk", metavar="SIZE", help="every server's --disk")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder for the record, which is otherwise deleted")

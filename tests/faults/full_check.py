@@ -22,6 +22,7 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from faults import answers, check, disks, groups, reference
+from faults.further_clients import step_of_snapshot
 from faults.history import History, Timeline, asked_step, read_lines
 from faults.promises import STEP_STAYS_S
 from faults.record import UNAVAILABLE
@@ -32,6 +33,8 @@ HEALS_S = 30  # So long after a fault's repair, the pool counts as healthy.
 NOTICES_CUT_S = 2.5
 STALE_STATUS_S = 20 + 2  # The promise, and the time in which a server still hears a leader that has been cut off with it.
 WORKER_FAULTS = {"kill_worker", "pause_worker"}
+ONE_SERVERS_FAULTS = WORKER_FAULTS | {"kill_leader", "pause_leader", "cut_off_leader"}
+SMALL_RUN = 200_000
 OTHER_BOUNDED_FAULTS = {"kill_leader", "cut_voters_power", "cut_leaders_power", "cut_labs_power", "pause_leader",
                         "pause_leaders_lab", "cut_off_leader", "cut_off_lab", "pause_leaders_in_turn", "kill_one_voter",
                         "return_on_empty_disk", "return_on_damaged_disk", "break_disk", "fill_disk", "fill_leaders_disk",
@@ -281,6 +284,15 @@ def commands_end_well(r):
         yield None if line["exit"] in ((0,) if r.was_healthy(line) else (0, 1, 2)) else tell(line)
 
 
+def exports_outlive_one_fault(r):
+    ends = [event["at"] for event in r.history.events("repaired")] + [math.inf]
+    lesser = {(fault["at"], end) for fault, end in zip(r.history.events("fault"), ends) if fault["name"] in ONE_SERVERS_FAULTS}
+    for line in r.kind("export"):
+        met = {(start, end) for start, end in r.faults if start < line["got"] and line["sent"] < end + 10}
+        if len(met) == 1 and met <= lesser:
+            yield None if line["exit"] == 0 else tell(line)
+
+
 def minorities_give_no_answer(r):
     for cut in r.history.events("no majority"):
         for line in r.requests:
@@ -346,6 +358,13 @@ def latest_is_fresh(r):
             yield None if lag_of(r, line) <= 15 else f"{tell(line)} lags by {lag_of(r, line):.1f} s"
 
 
+def latest_is_newest_in_a_small_run(r):
+    """A server learns of a commit a moment after the first that shows it."""
+    for line in latest_answers(r) if r.settings.get("particles", math.inf) < SMALL_RUN and not r.options.get("disk") else []:
+        if line["client"] == "reader" and r.was_healthy(line):
+            yield None if lag_of(r, line) <= 1 else f"{tell(line)} lags by {lag_of(r, line):.1f} s"
+
+
 def latest_is_newest_at_rest(r):
     for line in latest_answers(r):
         if line["sent"] > r.final_at:
@@ -387,6 +406,20 @@ def samples_are_nested(r):
             is_right = first.setdefault(share, line["ids"]) == line["ids"] and all(
                 set(ids) <= set(line["ids"]) for smaller, ids in first.items() if smaller < share)
             yield None if is_right else tell(line)
+
+
+def samples_have_their_share(r):
+    for line in r.kind("sample") if "particles" in r.settings else []:
+        if "ids" in line:
+            expected = float(answers.parameters(line)["sample"]) * r.settings["particles"]
+            yield None if abs(len(line["ids"]) - expected) < 5 * expected**0.5 + 2 else f"{tell(line)} has {len(line['ids'])}"
+
+
+def forces_are_checked(r):
+    for line in r.kind("forces"):
+        if line["status"] in (200, 403):
+            is_right = line["status"] == 403 if line["client"] == "reader" else line["status"] == 200 and line["median_error"] < 1e-3
+            yield None if is_right else f"{tell(line)} {line['median_error']}"
 
 
 def cutouts_are_sorted(r):
@@ -532,6 +565,23 @@ def snapshots_are_written(r):
         yield None if step in read or is_alerted else f"the snapshot of step {step} is missing, with no alert"
 
 
+def snapshots_are_in_two_labs(r):
+    for found in r.history.events("snapshot files") if not r.options.get("disk") else []:
+        labs = collections.Counter((run, name) for _, run, name in set(map(tuple, found["files"])))
+        for line in r.kind("snapshots"):
+            if line["sent"] > r.final_at and line["status"] == 200 and not line["answer"]["pending"]:
+                for name in (file["name"] for file in line["answer"]["files"]):
+                    yield None if labs[line["run_id"], name] >= 2 else f"{name} is in {labs[line['run_id'], name]} labs"
+
+
+def snapshots_stay(r):
+    listed = {(line["run_id"], step) for line in r.kind("listed snapshots") for step in line["steps"]}
+    for found in r.history.events("snapshot files"):
+        stored = {(run, step_of_snapshot(name)) for _, run, name in found["files"]}
+        for run, step in sorted(listed):
+            yield None if (run, step) in stored else f"no server has a file of step {step} of run {run}"
+
+
 def pauses_hold(r):
     """A resume that failed may arrive late, so the pause that follows one is left out."""
     orders = [command for command in r.history.events("command") if command["arguments"][0] in ("pause", "resume")]
@@ -637,12 +687,14 @@ def further_verdicts(r):
         "P37 answers and refusals are well formed": well_formed(r),
         "P38 latest never goes back, over all clients": latest_never_goes_back(r),
         "P39 latest is the newest step of a paused run": latest_is_newest_at_rest(r),
+        "P39 latest is the newest step of a small run": latest_is_newest_in_a_small_run(r),
         "P40 latest lags by at most 15 s": latest_is_fresh(r),
         "P41 newest is the newest step": newest_is_newest(r),
         "P42 a confirmed pin is listed": pins_are_listed(r),
         "P44 a healthy pool answers": a_healthy_pool_answers(r),
         "P44 a client that insists gets its answer": nobody_waits_in_vain(r),
         "P46 samples are fixed and nested": samples_are_nested(r),
+        "P46 a sample has its share": samples_have_their_share(r),
         "P47 cutouts are sorted and counted": cutouts_are_sorted(r),
         "P49 bound and rotation curves never vary": answers_never_vary(r),
         "P141 a series that was accepted becomes whole": series_are_never_lost(r),
@@ -650,6 +702,10 @@ def further_verdicts(r):
             f"{tell(line)} lacks {line['lacking']}" if line["lacking"] else None for line in r.kind("final rows")),
         "P269 the same order gives the same series": equal_orders_give_one_series(r),
         "P274 every server knows an accepted series, and none a deleted one": series_are_known(r),
+        "P313 only an operator can check the forces, and they are accurate": forces_are_checked(r),
+        "P367 in the end, two labs have each file of a snapshot": snapshots_are_in_two_labs(r),
+        "P248 a snapshot that was listed stays, also if its run is deleted": snapshots_stay(r),
+        "P55 an export outlives the fault of one server": exports_outlive_one_fault(r),
         "P319 a status is at most 20 s old": statuses_are_fresh(r),
         "P57 answers name their run": runs_are_named(r),
         "P60 a pinned step stays": pins_hold(r, False),

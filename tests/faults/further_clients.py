@@ -96,6 +96,10 @@ def keep_cutout(body):
     return {**record.keep_records(body), "is_sorted": bool(np.all(ids[1:] > ids[:-1]))}
 
 
+def step_of_snapshot(name):
+    return int(name.split("_")[1].split(".")[0])
+
+
 def hash_of(particles):
     return hashlib.sha256(particles.tobytes()).hexdigest()
 
@@ -426,7 +430,7 @@ class Clients:
     def fetch_snapshots(self, listing):
         by_step = collections.defaultdict(list)
         for file in listing.get("answer", {}).get("files", []):
-            by_step[int(file["name"].split("_")[1].split(".")[0])].append(file)
+            by_step[step_of_snapshot(file["name"])].append(file)
         for step, files in by_step.items():
             if step in self.fetched:
                 continue
@@ -440,6 +444,26 @@ class Clients:
     def watch_snapshots(self):
         while not self.stopping.wait(4):
             self.fetch_snapshots(self.ask("reader", "snapshots", "/v1/snapshots", timeout_s=8))
+
+    def list_all_snapshots(self):
+        """Those of runs that are deleted later must stay too."""
+        def get(path):
+            reply = ask(random.choice(self.urls), path, self.tokens["reader"], timeout_s=8)
+            return reply.json if reply.status == 200 else {}
+
+        while not self.stopping.wait(4):
+            for run in get("/v1/runs").get("runs", []):
+                names = [file["name"] for file in get(f"/v1/runs/{run['id']}/snapshots").get("files", [])]
+                steps = sorted({step for step in map(step_of_snapshot, names) if step > run["first_step"]})
+                self.write({"sent": now(), "kind": "listed snapshots", "run_id": run["id"], "steps": steps})
+
+    def check_forces(self):
+        prefix = f"/v1/runs/{self.run}" if self.run else "/v1"
+        while not self.stopping.wait(random.uniform(1, 5)):
+            client, path = random.choice(["operator", "reader"]), f"{prefix}/steps/{max(self.newest - 1, 0)}/force-check?count=100"
+            reply = ask(random.choice(self.urls), path, self.tokens[client])
+            self.write({"sent": reply.sent, "kind": "forces", "what": path, "client": client, "status": reply.status,
+                        "median_error": reply.json["median_error"] if reply.status == 200 else None})
 
     def crowd(self):
         """Asks all servers the same wide question at once."""
@@ -496,7 +520,8 @@ class Clients:
         logs = b"".join(path.read_bytes() for path in self.options.out.rglob("*.log") if path.is_file() and "servers" not in path.parts)
         self.write({"sent": now(), "kind": "secrets", "tokens": len(self.tokens),
                     "logged": [name for name, token in self.tokens.items() if token.encode() in logs],
-                    "keep_every": run["run"]["keep_every"], "snapshot_every": run["run"]["snapshot_every"]})
+                    "keep_every": run["run"]["keep_every"], "snapshot_every": run["run"]["snapshot_every"],
+                    "particles": run["n"]})
 
 
 def main():
@@ -525,7 +550,7 @@ def main():
     if options.extra:
         jobs += [*((clients.probe, url) for url in options.urls), *[(clients.pin,)] * 5, *[(clients.research,)] * 2,
                  (clients.revisit,), (clients.change_tokens,), (clients.use_commands,), (clients.use_python,),
-                 (clients.order_series,),
+                 (clients.order_series,), (clients.list_all_snapshots,), (clients.check_forces,),
                  (clients.watch_snapshots,), *([] if options.main_run else [(clients.replay,)])]
 
     def work(job, *arguments):

@@ -38,13 +38,17 @@ def wait(unexplained_s):
             "unexplained_s": unexplained_s}
 
 
-# A step a second, of which every hundredth is kept. The one server is cut off from 50 s to 60 s.
+# A step a second, of which every hundredth is kept. A worker dies at 5 s, and the server is cut off from 50 s to 60 s.
 EVENTS = [{"event": "fault", "at": 50, "name": "cut_off_lab"}, {"event": "repaired", "at": 60},
-          {"event": "no majority", "since": 50, "at": 60, "urls": ["u"]}]
+          {"event": "no majority", "since": 50, "at": 60, "urls": ["u"]},
+          {"event": "fault", "at": 5, "name": "kill_worker"}, {"event": "repaired", "at": 6},
+          {"event": "snapshot files", "at": 200, "files": [["a", "r", "snapshot_000100.0.hdf5"]]}]
+EVENTS.sort(key=lambda event: event["at"])
 SOUND = [*(status(step, step) for step in range(150)), request(90, "pin", "steps/90/pin?seconds=50", step=90),
          steps(120), refusal(70, "sums", "steps/70/sums"), refusal(120, "sums", "steps/70/sums", replay_header="yes"),
          wait(10), order("a"), command(55, 1), request(95, "series look", "series/a", series="a", exists=True),
-         {"sent": 150, "kind": "secrets", "logged": [], "keep_every": 100, "snapshot_every": 100}]
+         {"sent": 150, "kind": "secrets", "logged": [], "keep_every": 100, "snapshot_every": 100, "particles": 5000},
+         {"sent": 190, "kind": "final reading"}]
 BREACHES = [
     ("P6 ", request(55, "sums", "steps/50/sums", step=50)),
     ("P34 a shown step", wait(31)),
@@ -63,6 +67,13 @@ BREACHES = [
     ("P274 ", request(95, "series look", "series/a", series="a", exists=False)),
     ("P274 ", request(95, "series list", "series", series="a", exists=True, answer={"series": []})),
     ("P319 ", status(120, 90)),
+    ("P39 latest is the newest step of a small", request(120, "sums", "steps/latest/sums", step=117, client="reader")),
+    ("P46 a sample has", request(120, "sample", "steps/latest/particles?sample=0.05", ids=[1, 2])),
+    ("P55 ", {**command(5.5, 1), "kind": "export"}),
+    ("P248 ", {"sent": 120, "kind": "listed snapshots", "run_id": "deleted", "steps": [100]}),
+    ("P313 ", {"sent": 120, "kind": "forces", "client": "reader", "status": 200, "median_error": 1e-4}),
+    ("P313 ", {"sent": 120, "kind": "forces", "client": "operator", "status": 200, "median_error": 2e-3}),
+    ("P367 ", request(195, "snapshots", "snapshots", answer={"pending": False, "files": [{"name": "snapshot_000100.0.hdf5"}]})),
     ("P15 ", status(170, 170)),
 ]
 
