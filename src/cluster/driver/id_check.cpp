@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "store/wire.h"
 
@@ -11,8 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The leader sorts one round's IDs on its loop, which takes some milliseconds.
-constexpr uint64_t kIdsInARound = 1 << 16;
+constexpr uint64_t kIdsInARound = 1 << 20;
 constexpr uint64_t kMinIdsInAPage = 256;
 constexpr Duration kLongestWaitForAPage = 10min;  // The first needs all of the holder's slices.
 constexpr Duration kListStays = kLongestWaitForAPage;
@@ -20,6 +21,7 @@ constexpr Duration kListStays = kLongestWaitForAPage;
 Bytes name_of_list(pb::IdRequest request) {
   request.clear_offset();
   request.clear_count();
+  request.clear_skip();
   return request.SerializeAsString();
 }
 
@@ -52,12 +54,13 @@ void IdSource::serve(const pb::ClusterConfig& config, const pb::IdRequest& reque
 void IdSource::respond(const pb::IdRequest& request, const net::Responder& responder) {
   List& list = lists_.at(request.version().run());
   list.used = context_.now();
-  const size_t first = std::min<uint64_t>(request.offset(), list.ids.size());
-  const size_t end = std::min<uint64_t>(first + std::min(request.count(), kIdsInARound), list.ids.size());
+  const uint64_t size = list.ids.size(), stride = std::min(request.skip(), size) + 1;
   pb::IdPage page;
-  for (size_t i = first; i < end; ++i) page.add_rises(list.ids[i] - (i > first ? list.ids[i - 1] : 0));
+  uint64_t at = request.offset();
+  for (uint64_t last = 0, left = std::min(request.count(), kIdsInARound); left > 0 && at < size; --left, at += stride)
+    page.add_rises(list.ids[at] - std::exchange(last, list.ids[at]));
   responder.respond(share(page.SerializeAsString()));
-  if (end == list.ids.size()) lists_.erase(request.version().run());
+  if (at >= size && request.skip() == 0) lists_.erase(request.version().run());
 }
 
 void IdSource::tick() {
@@ -74,55 +77,74 @@ IdCheck::IdCheck(Context& context, const WholeVersion& step, Done done) : contex
     holder.request.add_slices(slice.id);
     holder.unsent += slice.count;
   }
-  ask_for_pages();
+  std::erase_if(holders_, [](const auto& entry) { return entry.second.unsent == 0; });
+  if (holders_.empty()) finish(std::nullopt);
+  page_ = std::max(kMinIdsInAPage, kIdsInARound / (2 * holders_.size() + 1));
+  for (auto& [server, holder] : holders_) {
+    pb::IdRequest request = holder.request;
+    request.set_skip(page_ - 1);
+    request.set_count((holder.unsent + page_ - 1) / page_);
+    ask(server, request, [&starts = holder.page_starts](const Ids& ids) { starts.assign(ids.begin(), ids.end()); });
+  }
 }
 
-void IdCheck::ask_for_pages() {
-  const uint64_t page = std::max(kMinIdsInAPage, kIdsInARound / std::max<size_t>(holders_.size(), 1));
+void IdCheck::ask(ServerId server, const pb::IdRequest& request, std::function<void(const Ids&)> take) {
   const net::CallOptions options{
       .lane = Lane::background, .timeout = kLongestWaitForAPage, .max_silence = 2 * context_.suspicion_timeout};
-  for (auto& entry : holders_) {
-    Holder& holder = entry.second;
-    if (holder.unsent == 0 || holder.ids.size() >= page) continue;
-    holder.request.set_count(std::min(page, holder.unsent));
-    ++awaited_;
-    holder.call = context_.net.rpc.call(entry.first, pb::METHOD_IDS, share(holder.request.SerializeAsString()), options,
-                                        [this, &holder](const net::CallResult& result) { take(holder, result); });
-  }
-  if (awaited_ == 0) finish(std::nullopt);
+  const auto read = [this, server, count = request.count(), take = std::move(take)](const net::CallResult& result) {
+    pb::IdPage page;
+    if (result.error == net::kUnknownMethod) {
+      // It runs release 0.6, and a pool must take files while it is being upgraded.
+      holders_.at(server).page_starts.clear();
+    } else if (result.status != net::CallResult::Status::ok || !page.ParseFromString(*result.body) ||
+               std::cmp_not_equal(page.rises_size(), count)) {
+      return finish(
+          Setback{Setback::Kind::passing, "a server has not listed the IDs of the first step: " + result.error});
+    }
+    Ids ids(page.rises_size());
+    std::partial_sum(page.rises().begin(), page.rises().end(), ids.begin());
+    take(ids);
+    if (--awaited_ == 0) compare();
+  };
+  ++awaited_;
+  holders_.at(server).call =
+      context_.net.rpc.call(server, pb::METHOD_IDS, share(request.SerializeAsString()), options, read);
 }
 
-void IdCheck::take(Holder& holder, const net::CallResult& result) {
-  pb::IdPage page;
-  if (result.error == net::kUnknownMethod) {
-    holder.unsent = 0;  // It runs release 0.6, and a pool must take files while it is being upgraded.
-  } else if (result.status != net::CallResult::Status::ok || !page.ParseFromString(*result.body) ||
-             std::cmp_not_equal(page.rises_size(), holder.request.count())) {
-    return finish(
-        Setback{Setback::Kind::passing, "a server has not listed the IDs of the first step: " + result.error});
-  }
-  uint64_t id = 0;
-  for (const uint64_t rise : page.rises()) holder.ids.push_back(id += rise);
-  holder.unsent -= page.rises_size();
-  holder.request.set_offset(holder.request.offset() + page.rises_size());
-  if (--awaited_ == 0) compare();
-}
-
-// No ID below `horizon` is still to come. One that equals it may be, so it stays for the next round.
-void IdCheck::compare() {
-  uint64_t horizon = UINT64_MAX;
+// Asks for those that begin with the lowest IDs.
+void IdCheck::ask_for_pages() {
+  std::set<std::pair<uint64_t, ServerId>> next;
   for (const auto& [server, holder] : holders_) {
-    if (holder.unsent > 0) horizon = std::min(horizon, holder.ids.back());
+    if (!holder.page_starts.empty()) next.emplace(holder.page_starts.front(), server);
   }
-  std::vector<uint64_t> ids;
-  for (auto& [server, holder] : holders_) {
-    std::ranges::copy_if(holder.ids, std::back_inserter(ids), [&](uint64_t id) { return id <= horizon; });
-    std::erase_if(holder.ids, [&](uint64_t id) { return id < horizon; });
+  if (next.empty()) return finish(std::nullopt);
+  fetched_->erase(fetched_->begin(), std::ranges::lower_bound(*fetched_, next.begin()->first));
+
+  std::map<ServerId, uint64_t> pages;
+  for (uint64_t taken = 0; taken < kIdsInARound / page_ && !next.empty(); ++taken) {
+    const ServerId server = next.extract(next.begin()).value().second;
+    std::deque<uint64_t>& starts = holders_.at(server).page_starts;
+    ++pages[server];
+    starts.pop_front();
+    if (!starts.empty()) next.emplace(starts.front(), server);
   }
-  std::ranges::sort(ids);
-  const auto twice = std::ranges::adjacent_find(ids);
-  if (twice == ids.end()) return ask_for_pages();
-  finish(Setback{Setback::Kind::final, fmt::format("duplicate particle ID {}: IDs must be unique", *twice)});
+  for (const auto& [server, count] : pages) {
+    Holder& holder = holders_.at(server);
+    holder.request.set_count(std::min(count * page_, holder.unsent));
+    ask(server, holder.request, [this](const Ids& ids) { fetched_->insert(fetched_->end(), ids.begin(), ids.end()); });
+    holder.unsent -= holder.request.count();
+    holder.request.set_offset(holder.request.offset() + holder.request.count());
+  }
+}
+
+void IdCheck::compare() {
+  const auto sorted = lifetime_.guard([this](const std::exception_ptr&) {
+    const auto twice = std::ranges::adjacent_find(*fetched_);
+    if (twice == fetched_->end()) return ask_for_pages();
+    finish(Setback{Setback::Kind::final, fmt::format("duplicate particle ID {}: IDs must be unique", *twice)});
+  });
+  context_.attempt(
+      Queue::preparing, [ids = fetched_] { std::ranges::sort(*ids); }, sorted);
 }
 
 void IdCheck::finish(std::optional<Setback> setback) {

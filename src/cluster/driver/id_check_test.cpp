@@ -26,7 +26,7 @@ Ids with(Ids ids, uint64_t id) {
 }
 
 // What the leader says of two holders with these rising IDs.
-std::string verdict_on(const Ids& first, const Ids& second) {
+std::string verdict_on(const Ids& first, const Ids& second, size_t most_calls = SIZE_MAX) {
   net::TestPool pool{{2}};
   SlowExecutor executor{pool};
   NoSignatures signatures;
@@ -34,15 +34,19 @@ std::string verdict_on(const Ids& first, const Ids& second) {
   Store store{disk, {}};
   Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
   WholeVersion step;
+  size_t calls = 0;
   for (const ServerId server : {1, 2}) {
     const Ids& ids = server == 1 ? first : second;
     step.slices.push_back({.id = server, .count = ids.size(), .holders = {server}});
-    pool[server].rpc.serve(pb::METHOD_IDS, [&ids](const net::Request& call, const net::Responder& responder) {
+    pool[server].rpc.serve(pb::METHOD_IDS, [&ids, &calls](const net::Request& call, const net::Responder& responder) {
       const auto request = parse<pb::IdRequest>(*call.body);
       pb::IdPage page;
       uint64_t last = 0;
-      for (const uint64_t id : std::span(ids).subspan(request.offset(), request.count()))
+      for (uint64_t i = 0; i < request.count(); ++i) {
+        const uint64_t id = ids.at(request.offset() + i * (request.skip() + 1));
         page.add_rises(id - std::exchange(last, id));
+      }
+      ++calls;
       responder.respond(share(page.SerializeAsString()));
     });
   }
@@ -50,6 +54,7 @@ std::string verdict_on(const Ids& first, const Ids& second) {
   const IdCheck check(context, step,
                       [&](const std::optional<Setback>& setback) { verdict = setback ? setback->why : ""; });
   pool.run(std::chrono::seconds(20));
+  EXPECT_LE(calls, most_calls);
   return verdict;
 }
 
@@ -65,6 +70,19 @@ TEST(IdCheckTest, FindsADuplicateAtTheBorderOfAPage) {
     EXPECT_EQ(verdict_on(series(0, 70'000), with(series(70'000, 40'000), id)), refusal);
     EXPECT_EQ(verdict_on(with(series(0, 70'000), id), {UINT64_MAX}), refusal);
   }
+}
+
+TEST(IdCheckTest, FindsADuplicateAtTheBorderOfARound) {
+  for (const uint64_t id : {209'715, 1'048'574, 1'048'575}) {
+    const std::string refusal = fmt::format("duplicate particle ID {}: IDs must be unique", id);
+    EXPECT_EQ(verdict_on(series(0, 1'100'000), with(series(1'100'000, 10), id)), refusal);
+    EXPECT_EQ(verdict_on(with(series(0, 1'100'000), id), {UINT64_MAX}), refusal);
+    EXPECT_EQ(verdict_on(series(1, 1'100'000), {0, id}), refusal);
+  }
+}
+
+TEST(IdCheckTest, TakesFewRoundTripsIfIdsFollowPositions) {
+  EXPECT_EQ(verdict_on(series(0, 1'000'000), series(1'000'000, 1'000'000), 6), "");
 }
 
 }  // namespace
