@@ -22,7 +22,7 @@ A power cut seldom shows a missing sync. So `test_commits_wait_for_syncs.py` han
 ## The campaigns
 
 [The list of promises](../tests/promises.md#repeating-the-check) describes the new clients, faults and deadlines. Most rules come from the checker of an independent tester (a model), and the faults from a tester of damage (a model).
-`test_full_checker.py` forges a breach of each new rule. The tester's rules about snapshots in two labs, those of deleted runs, `force-check`, a sample's size, `latest` within a second, and an export through one server's fault were not taken over. Gaps beside an operator are still not judged.
+`test_full_checker.py` forges a breach of each new rule. The rules about snapshots' copies need `--own-snapshots`, since the servers of a local run otherwise share one folder. Gaps beside an operator are still not judged.
 
 All runs used the program of 11d08f55, on a crowded machine.
 

@@ -73,7 +73,8 @@ BREACHES = [
     ("P248 ", {"sent": 120, "kind": "listed snapshots", "run_id": "deleted", "steps": [100]}),
     ("P313 ", {"sent": 120, "kind": "forces", "client": "reader", "status": 200, "median_error": 1e-4}),
     ("P313 ", {"sent": 120, "kind": "forces", "client": "operator", "status": 200, "median_error": 2e-3}),
-    ("P367 ", request(195, "snapshots", "snapshots", answer={"pending": False, "files": [{"name": "snapshot_000100.0.hdf5"}]})),
+    ("P367 ", request(195, "snapshots", "snapshots",
+                      answer={"pending": False, "files": [{"name": "snapshot_000100.0.hdf5"}]})),
     ("P15 ", status(170, 170)),
 ]
 
