@@ -2,12 +2,15 @@
 
 import contextlib
 import json
+import os
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import driftwell as client
+from faults.sickness import Sickness, build_shims
 from support.program import wait_until
 from support.queries import fetch, target
 from support.runs import Runs
@@ -188,6 +191,31 @@ def test_a_server_on_an_old_disk_lists_only_what_is_true(start, tmp_path):
     assert {one["id"] for one in json.loads(first_verdict(pool, "/v1/series", server).body)["series"]} == new
     restart_with(server, backup)
     assert first_verdict(pool, f"/v1/series/{old[0]}", server).status == 404
+
+
+def test_a_failed_order_from_a_fast_clock_does_not_undo_a_later_deletion(start, tmp_path):
+    pool = start()
+    fast, *others = pool.servers
+    sickness = Sickness(fast, tmp_path, build_shims(tmp_path))
+    fast.kill()
+    fast.start(env={**os.environ, **sickness.environment})
+    assert first_verdict(pool, "/v1/series", fast).status == 200
+
+    folders = [server.dir / "series" for server in others]
+    for folder in folders:
+        folder.touch()  # Only the fast server can store the order.
+    with sickness.wrong_clock(200):
+        wait_until(lambda: pool.request(target("series", query="sums"), fast, "POST").status == 503
+                   and list(fast.dir.glob("series/*.order")), "the failed order")
+    fast.kill()
+    for folder in folders:
+        folder.unlink()
+    time.sleep(31)  # The leader gives a repeated order the same number for 30 s.
+
+    name = order(pool, others[0])
+    change(pool, "DELETE", f"/v1/series/{name}", others[0])
+    fast.start()
+    assert first_verdict(pool, f"/v1/series/{name}", fast).status == 404
 
 
 def test_a_series_stays_deleted_after_thousands_of_later_deletions(start, tmp_path):

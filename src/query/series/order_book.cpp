@@ -98,7 +98,14 @@ OrderBook::Deletions OrderBook::deletions() const {
 // The date makes it later than most states that this server has not seen.
 uint64_t OrderBook::next_serial(const State& state) const {
   const std::lock_guard lock(mutex_);
-  return std::max<uint64_t>(std::max({state.serial(), deletions_->until_serial(), closed_until_}) + 1, date_());
+  return std::max<uint64_t>(
+      std::max({state.serial(), deletions_->until_serial(), closed_until_, serial_taken_.load()}) + 1, date_());
+}
+
+void OrderBook::note_serial(uint64_t serial) {
+  constexpr uint64_t kBeyondAnyDate = uint64_t{1} << 52;  // Only a hostile member gets there.
+  const std::lock_guard lock(mutex_);
+  if (serial > serial_taken_ && serial < kBeyondAnyDate) serial_taken_ = serial;
 }
 
 SeriesOrder OrderBook::find(SeriesId id) const {
@@ -350,6 +357,7 @@ SeriesOrder OrderBook::look_up(SeriesId id) try {
   pb::SeriesOrders question;
   question.add_wanted(id);
   const pb::SeriesOrders answers = ask_majority(question);
+  for (const uint64_t serial : answers.serials_taken()) note_serial(serial);
   take_deletions(answers);
   take_all(answers, 0);
   for (const pb::SeriesOrder& order : answers.orders()) {
@@ -364,6 +372,7 @@ SeriesOrder OrderBook::look_up(SeriesId id) try {
 pb::SeriesOrders OrderBook::catch_up() try {
   pb::SeriesOrders question;
   question.set_summary(summary());
+  question.add_serials_taken(serial_taken_);
   pb::SeriesOrders answers = ask_majority(question);
   take_deletions(answers);
   take_all(answers, 0);
@@ -401,6 +410,8 @@ State OrderBook::admit(const pb::SeriesDefinition& series, const SeriesOrder& ea
 }
 
 pb::SeriesOrders OrderBook::decide(const pb::SeriesOrders& question) {
+  // A majority hears of the number first. So a later order gets a higher one, whatever the servers' clocks say.
+  note_serial(question.to_admit().state().serial());
   const pb::SeriesOrders answers = catch_up();
   return admission_.answer(question.to_admit(), *pool_.watch.view()->config,
                            {answers.rooms().begin(), answers.rooms().end()}, pool_.watch.now(),
@@ -432,6 +443,8 @@ pb::SeriesOrders OrderBook::answer(const pb::SeriesOrders& question) {
   for (const pb::SeriesOrder& order : question.orders()) counts &= take(order) && !is_closed_to(order.state());
   pb::SeriesOrders answer;
   if (counts) answer.add_servers(self);
+  for (const uint64_t serial : question.serials_taken()) note_serial(serial);
+  if (!question.wanted().empty()) answer.add_serials_taken(serial_taken_);
   for (const SeriesId id : question.wanted()) {
     const SeriesOrder order = find(id);
     if (order.state.serial() == 0) continue;

@@ -51,6 +51,7 @@ class OrderBook {
   void await_change(Duration longest);
 
  private:
+  void note_serial(uint64_t serial);
   using Deletions = std::shared_ptr<const pb::SeriesDeletions>;
 
   std::filesystem::path path_of(SeriesId id) const;
@@ -81,6 +82,7 @@ class OrderBook {
   std::map<SeriesId, SeriesOrder> orders_;
   Deletions deletions_ = std::make_shared<pb::SeriesDeletions>();
   uint64_t closed_until_ = 0;  // See pb::SeriesOrders::closes_until.
+  std::atomic<uint64_t> serial_taken_ = 0;
   Instant closed_at_{};
   bool has_changed_ = false;
   const std::unique_ptr<Condition> changed_;
