@@ -41,10 +41,12 @@ def go_on_with_a_server_that_is_far_behind(folder):
 
 @pytest.mark.timeout(300 + STEPS // 8)
 def test_a_needed_server_catches_up_over_a_slow_link(tmp_path):
-    if subprocess.run("unshare --net tc qdisc add dev lo root handle 1: htb", shell=True, capture_output=True).returncode:
+    probe = "unshare --net tc qdisc add dev lo root handle 1: htb"
+    if subprocess.run(probe, shell=True, capture_output=True).returncode:
         pytest.skip("shaping traffic needs root and tc")
     tests = str(Path(__file__).resolve().parents[1])
-    subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": tests}, check=True)
+    subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": tests},
+                   check=True)
 
 
 if __name__ == "__main__":
