@@ -260,6 +260,7 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   const auto is_named = [&](const auto& server) {
     return (kind == pb::AccessRecord::LAB ? server.lab() : server.name()) == options.name;
   };
+  pool.distrust(is_named);
   std::vector<Member> members = AccessEditor(pool).members();
   std::erase_if(members, std::mem_fn(&Member::is_guest));
   const size_t named = std::ranges::count_if(members, is_named);

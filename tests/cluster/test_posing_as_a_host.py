@@ -92,11 +92,24 @@ def test_a_lab_gets_no_host_that_a_member_without_a_certificate_uses(tmp_path):
         assert "both claim" in labs.operate("status").stderr and not is_accepted(labs, labs.host("a"), port)
 
 
-def start_with_https(labs, name, invitation, host=None):
+def test_a_lab_cannot_stop_its_revocation_by_claiming_the_host_of_the_only_seed(tmp_path):
+    with Consortium(tmp_path, "a") as labs:
+        port = start_with_https(labs, "a", labs.invite("a"), None, "--found", "--listen", labs.host("a"))
+        folder = json.loads((labs.pool / "pool.json").read_text())
+        folder["seeds"][0]["url"] = f"https://{labs.host('a')}:{port}"
+        (labs.pool / "pool.json").write_text(json.dumps(folder))
+        labs.start("b", labs.invite("b"))
+        start_with_https(labs, "x", labs.invite("x"), labs.host("a"))
+        labs.operate("revoke", "lab", "x")
+        assert is_accepted(labs, labs.host("a"), port)
+        labs.wait_for_members("a", "b")
+
+
+def start_with_https(labs, name, invitation, host=None, *flags):
     """Returns the port, at which the server answers on every loopback address."""
     with socket.create_server(("", 0)) as probe:
         port = probe.getsockname()[1]
-    labs.start(name, invitation, "--listen", f"0.0.0.0:{port}", "--url", f"https://{host or labs.host(name)}:{port}")
+    labs.start(name, invitation, "--listen", f"0.0.0.0:{port}", "--url", f"https://{host or labs.host(name)}:{port}", *flags)
     labs.wait_for_members(*labs.servers)
     return port
 

@@ -68,5 +68,5 @@ def test_a_pin_of_over_an_hour_gets_a_429_that_asks_for_no_second_try(start_pool
     pool.wait_for_step(2)
     for route in "pin", "replay":
         path = f"/v1/steps/2/{route}?seconds=3601"
-        refusal = wait_until(lambda: (answer := pool.request(path, method="POST")).status != 503 and answer, "an answer")
+        refusal = wait_until(lambda: (answer := pool.request(path, method="POST")).status != 503 and answer, path)
         assert (refusal.status, run_named_by(refusal)[0]) == (429, "a") and "Retry-After" not in refusal.headers

@@ -62,7 +62,8 @@ def test_an_invitation_reads_no_more_of_the_configuration_than_the_membership(tm
     with pool_of(tmp_path, "ab") as labs:
         labs.operate("submit", "--ic", "plummer:n=100", "--steps", 1)
         lab, key_file = json.loads((tmp_path / "b.invitation").read_text()), tmp_path / "lab.key"
-        key_file.write_text(json.dumps({"name": "@lab:" + lab["lab_certificate"].encode().hex(), "key": lab["lab_key"]}))
+        signer = "@lab:" + lab["lab_certificate"].encode().hex()
+        key_file.write_text(json.dumps({"name": signer, "key": lab["lab_key"]}))
         target = "/v1/admin/config?current=1"
 
         def read():

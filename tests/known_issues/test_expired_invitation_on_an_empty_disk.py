@@ -16,7 +16,8 @@ def test_a_server_with_an_empty_disk_refuses_a_late_enrolment(tmp_path):
             return HostileMember(labs, HOSTILE, "e", handlers={})
 
     def members_of_e():
-        return [member["name"] for member in json.loads(labs.signed_request("e", "/v1/admin/access").body).get("members", [])]
+        report = json.loads(labs.signed_request("e", "/v1/admin/access").body)
+        return [member["name"] for member in report.get("members", [])]
 
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         invitation = labs.invite(HOSTILE, "--expires", "0s")

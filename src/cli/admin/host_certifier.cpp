@@ -44,6 +44,22 @@ HttpClient HostCertifier::client(const std::string& url) const {
   return HttpClient(config);
 }
 
+bool HostCertifier::is_distrusted(const Identity& server) const {
+  Member member;
+  member.set_name(server.name);
+  member.set_lab(server.lab);
+  return is_distrusted_ && is_distrusted_(member);
+}
+
+std::vector<HostCertifier::Member> HostCertifier::claims_listed_at(const std::string& url) const {
+  if (is_distrusted_ && ServerUrl::parse(url).secure &&
+      is_distrusted(verify_chain(folder_.key().pool_certificate(), client(url).shown_chain())))
+    return {};
+  std::vector<Member> members = members_in(client(url).get(kAccessPath));
+  if (is_distrusted_) std::erase_if(members, is_distrusted_);
+  return members;
+}
+
 std::vector<HostCertifier::Member> HostCertifier::claimants(const std::string& url) {
   const std::lock_guard lock(mutex_);
   if (std::chrono::steady_clock::now() < claimants_until_) return claimants_;
@@ -51,14 +67,14 @@ std::vector<HostCertifier::Member> HostCertifier::claimants(const std::string& u
   std::vector<std::vector<Member>> lists(seeds.size());
   in_parallel(seeds.size(), [&](size_t i) {
     try {
-      lists[i] = members_in(client(seeds[i]).get(kAccessPath));
+      lists[i] = claims_listed_at(seeds[i]);
     } catch (const Error& error) {
       spdlog::debug("{}", error.what());
     }
   });
   claimants_.clear();
   for (const std::vector<Member>& list : lists) claimants_.insert(claimants_.end(), list.begin(), list.end());
-  if (claimants_.empty()) return members_in(client(url).get(kAccessPath));
+  if (claimants_.empty()) return claims_listed_at(url);
   claimants_until_ = std::chrono::steady_clock::now() + kTimeToAnswer;  // Hundreds may have joined at once.
   return claimants_;
 }

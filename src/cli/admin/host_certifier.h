@@ -4,6 +4,7 @@
 // So this trusts the way from the operator's machine to a host, once.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -13,9 +14,11 @@
 
 namespace driftwell {
 
-// Any thread may use it.
+// Any thread may use it, apart from `distrust`, which comes first.
 class HostCertifier {
  public:
+  using Member = pb::AccessReport::Member;
+
   explicit HostCertifier(PoolFolder folder) : folder_(std::move(folder)) {}
 
   // Makes the certificate of the server at this URL valid there. Throws ConnectionError, with the reason.
@@ -23,11 +26,14 @@ class HostCertifier {
   // Does so for each member that the server at `listed_at` knows, if it needs that and answers soon. It throws nothing,
   // and warns of each that is refused.
   void certify_newcomers(const std::string& listed_at);
+  // From now on, what these servers claim counts for nothing, so that they cannot keep their revocation from the
+  // others.
+  void distrust(std::function<bool(const Member&)> is_distrusted) { is_distrusted_ = std::move(is_distrusted); }
 
  private:
-  using Member = pb::AccessReport::Member;
-
   HttpClient client(const std::string& url) const;
+  bool is_distrusted(const Identity& server) const;
+  std::vector<Member> claims_listed_at(const std::string& url) const;
   // The members that any seed lists. The server at `url` is asked only if no seed answers.
   std::vector<Member> claimants(const std::string& url);
   // These two throw InputError to refuse.
@@ -35,6 +41,7 @@ class HostCertifier {
   void grant(const std::string& host, const Identity& server, const std::vector<Member>& members) const;
 
   const PoolFolder folder_;
+  std::function<bool(const Member&)> is_distrusted_;
   std::mutex mutex_;
   std::vector<Member> claimants_;
   std::chrono::steady_clock::time_point claimants_until_;

@@ -150,6 +150,10 @@ HttpClientConfig RemotePool::config_for(const std::string& url, const OrderStamp
   return config;
 }
 
+void RemotePool::distrust(std::function<bool(const pb::AccessReport::Member&)> is_distrusted) {
+  if (certifier_) certifier_->distrust(std::move(is_distrusted));
+}
+
 void RemotePool::certify_newcomers() const {
   if (certifier_) certifier_->certify_newcomers(urls_.front());
 }

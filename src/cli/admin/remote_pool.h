@@ -70,6 +70,8 @@ class RemotePool {
   // With that folder, each request certifies its server's host if need be (host_certifier.h). This does so for all
   // members, and is for the commands after which other clients are likely to come.
   void certify_newcomers() const;
+  // These servers' claims to hosts then keep no other from being certified. Call it before the first request.
+  void distrust(std::function<bool(const pb::AccessReport::Member&)> is_distrusted);
 
   // Tries each known server in turn, for as long as an election may take. One server's 401 is not final, since its
   // clock may be wrong.
