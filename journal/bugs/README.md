@@ -277,6 +277,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`delete` dropped the snapshots that were still due](delete-dropped-due-snapshots.md)
 - [The snapshots of a submitter's deleted runs counted as nothing](deleted-runs-snapshots-were-free.md)
 - [The snapshots of a deleted run were lost in ordinary upkeep](deleted-runs-snapshots-were-lost.md)
+- [`delete` ended a local pool, and deleted nothing](deletion-ended-a-local-pool.md)
+- [`delete` failed if the run was replaced while it waited](deletion-lost-to-a-replacement.md)
 - [A download could mix files of two writings of one snapshot](download-mixed-two-writings.md)
 - [A lost snapshot of an earlier period was not missed](earlier-periods-snapshots-were-not-missed.md)
 - [A failed rename destroyed both the old and the new split snapshot](failed-rename-destroyed-a-split-snapshot.md)
@@ -302,6 +304,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A snapshot that lost all of its files was not written again](snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](snapshot-replays-were-refused.md)
 - [A snapshot was skipped, and a replay failed, while their only source was being restored](snapshot-skipped-during-a-restoration.md)
+- [A submitter's run was refused for headers that its snapshots never have](snapshots-counted-types-that-a-model-lacks.md)
 - [Snapshots kept a single copy in silence when other labs were full](snapshots-kept-one-copy-in-silence.md)
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
 - [Snapshots were skipped although some servers had room](snapshots-skipped-with-room-left.md)
@@ -365,6 +368,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
 - [Some saved files did not show that their step is not sound](doubt-was-missing-from-some-files.md)
+- [A server with a fast clock brought a deleted series back](fast-clock-revived-a-series.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
@@ -392,13 +396,14 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Series were accepted without room](series-accepted-without-room.md)
 - [The deletion of a replaced run's series named another run](series-deletion-named-another-run.md)
 - [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
+- [A series that had just been replayed never became whole after a revocation](series-hung-after-a-revocation.md)
 - [A series of groups or of rotation curves ignored its IDs](series-ignored-its-ids.md)
 - [A server listed series before it had caught up](series-listed-before-catching-up.md)
 - [A series never ended once its step `since` had gone](series-lost-its-step-since.md)
-- [A series that had just been replayed never became whole after a revocation](series-hung-after-a-revocation.md)
 - [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
 - [A series of groups that followed one dropped `since`](series-of-groups-dropped-since.md)
 - [A series of pictures of histograms never got a row](series-of-histogram-pictures-hung.md)
+- [A series was given out as whole while one server had it](series-was-given-out-with-one-copy.md)
 - [The files of series were not scrubbed](series-were-not-scrubbed.md)
 - [One client's hang-up cut another's download](shared-download-was-cut.md)
 - [Two slow readers shut everyone out of bulk work](slow-readers-block-bulk-work.md)
@@ -500,6 +505,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Input and output files
 
+- [The check of IDs held up a file's first step for minutes](check-of-ids-held-up-a-file.md)
 - [A control run had another time step than its encounter](control-run-had-another-step.md)
 - [A cosmological snapshot was evolved as an isolated system](cosmological-input.md)
 - [Whole files of other codes were refused](files-of-other-codes.md)
