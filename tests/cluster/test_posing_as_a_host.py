@@ -109,7 +109,8 @@ def start_with_https(labs, name, invitation, host=None, *flags):
     """Returns the port, at which the server answers on every loopback address."""
     with socket.create_server(("", 0)) as probe:
         port = probe.getsockname()[1]
-    labs.start(name, invitation, "--listen", f"0.0.0.0:{port}", "--url", f"https://{host or labs.host(name)}:{port}", *flags)
+    url = f"https://{host or labs.host(name)}:{port}"
+    labs.start(name, invitation, "--listen", f"0.0.0.0:{port}", "--url", url, *flags)
     labs.wait_for_members(*labs.servers)
     return port
 
