@@ -481,6 +481,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Keys, tokens and clocks
 
+- [An invitation that was written under a fast clock survived `revoke server`](invitation-from-the-future.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)

@@ -151,7 +151,9 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
     record.set_lab(lab_of_server.empty() ? earlier.lab() : lab_of_server);
     // A repeated revocation leaves alone the invitations that the lab has got since the first.
     const uint64_t first = earlier.ends_invitations_before();
-    record.set_ends_invitations_before(first != 0 ? first : microseconds_since_1970(std::chrono::system_clock::now()));
+    const uint64_t now =
+        pool.folder() ? pool.folder()->date_a_revocation() : microseconds_since_1970(std::chrono::system_clock::now());
+    record.set_ends_invitations_before(first != 0 ? first : now);
   }
   pb::Command::Note note = editor.sign(record);
   const std::vector<std::string> reached = editor.deliver(note, servers);

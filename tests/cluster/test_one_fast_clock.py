@@ -37,6 +37,21 @@ def test_servers_whose_clocks_are_past_a_newcomers_deadline_stay_in_the_pool(lab
     assert not any("had expired" in labs.log(name).read_text() for name in fast)
 
 
+def test_a_revocation_ends_an_invitation_that_was_written_under_a_fast_clock(labs):
+    labs.form("abc")
+    labs.clocks.set("operator", HOUR)
+    old = labs.invite("x").rename(labs.folder / "old.invitation")
+    labs.clocks.set("operator", 0)
+    labs.start("x", old)
+    labs.wait_for_members(*"abcx")
+    labs.operate("revoke", "server", "x")
+    again = labs.start("y", old)
+    wait_until(lambda: not again.alive() or "y" in labs.states(), "its verdict")
+    assert "y" not in labs.states() and "ask for a new one" in labs.log("y").read_text()
+    labs.start("z", labs.invite("x"))
+    labs.wait_for_members(*"abcz")
+
+
 def test_a_leader_whose_clock_is_slow_refuses_an_expired_invitation(labs):
     labs.clocks.set("a", -4 * MINUTE)
     form_one_by_one(labs, "abc")

@@ -17,6 +17,7 @@ namespace driftwell {
 namespace {
 
 constexpr const char* kPatternFile = "pool.json";
+constexpr uint64_t kSecondUs = 1'000'000;
 constexpr const char* kNoHost = "*";  // In the file of hosts, it marks a lab that was invited without any.
 
 using WordPairs = std::vector<std::pair<std::string, std::string>>;
@@ -136,10 +137,29 @@ void PoolFolder::note_revoked_hosts(const std::string& server, const std::string
   for (const std::string& host : hosts) {
     const auto is_blank = [](unsigned char c) { return c <= ' '; };
     if (std::ranges::any_of(host + lab, is_blank)) continue;  // A member must not write lines of its own.
-    text += fmt::format("host {} {} {} server {}\n", host, lab, std::time(nullptr), server);
+    text += fmt::format("host {} {} {} server {}\n", host, lab, date_a_revocation() / kSecondUs, server);
   }
   write_secret(file, text);
 }
+
+uint64_t PoolFolder::next_date(Dated kind) const {
+  const Descriptor lock = lock_path(authority().certificate_file());
+  const std::filesystem::path file = RunFolder(root_).keys() / "dates";
+  uint64_t invited_us = 0;
+  uint64_t revoked_us = 0;
+  std::ifstream(file) >> invited_us >> revoked_us;
+  uint64_t date_us = std::max(microseconds_since_1970(std::chrono::system_clock::now()), revoked_us);
+  if (kind == Dated::invitation) {
+    invited_us = std::max(invited_us, date_us);
+  } else {
+    if (date_us <= invited_us) date_us = (invited_us / kSecondUs + 1) * kSecondUs;  // Clients compare whole seconds.
+    revoked_us = date_us;
+  }
+  write_secret(file, fmt::format("{} {}\n", invited_us, revoked_us));
+  return date_us;
+}
+
+uint64_t PoolFolder::date_a_revocation() const { return next_date(Dated::revocation); }
 
 std::filesystem::path PoolFolder::hosts_file() const { return RunFolder(root_).keys() / "hosts"; }
 
@@ -171,7 +191,8 @@ pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds l
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
   for (Seed& seed : more_seeds) seed.clear_url();
-  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers, hosts);
+  pb::Invitation invitation =
+      authority().invite(lab, lifetime, more_seeds, max_servers, hosts, next_date(Dated::invitation));
   if (hosts.empty()) {
     const Descriptor lock = lock_path(authority().certificate_file());
     if (!labs_without_hosts().contains(lab)) add_word_pair(hosts_file(), kNoHost, lab);

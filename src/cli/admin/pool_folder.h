@@ -38,6 +38,10 @@ class PoolFolder {
   // Adds where a revoked server was, since its thief can sign any other name. `note_revocation` withdraws these too.
   void note_revoked_hosts(const std::string& server, const std::string& lab, const std::set<std::string>& hosts) const;
 
+  // The date for a revocation that ends invitations, in microseconds since 1970. Whatever the clock has said or will
+  // say, it is after that of each invitation so far, and not after that of a later one.
+  uint64_t date_a_revocation() const;
+
   // The lab for which the host has been certified (host_certifier.h), unless it is revoked. Empty if there is none.
   std::string owner_of_host(const std::string& host) const;
   // Makes the lab the owner unless there is one, and returns the owner.
@@ -53,6 +57,8 @@ class PoolFolder {
   // What all invitations have in common.
   pb::Invitation pattern() const;
   std::filesystem::path hosts_file() const;
+  enum class Dated { invitation, revocation };
+  uint64_t next_date(Dated kind) const;
 
   std::filesystem::path root_;
 };

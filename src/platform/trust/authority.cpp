@@ -57,7 +57,8 @@ std::filesystem::path Authority::certificate_file() const { return folder_ / kCe
 Signer Authority::signer() const { return {read_file(certificate_file()), read_file(folder_ / kKeyFile)}; }
 
 pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
-                                 uint32_t max_servers, const LabHosts& hosts) const {
+                                 uint32_t max_servers, const LabHosts& hosts,
+                                 std::optional<uint64_t> invited_us) const {
   check_name(lab);
   const Signer pool = signer();
   pb::Invitation invitation;
@@ -65,8 +66,8 @@ pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds li
   invitation.mutable_seeds()->Assign(seeds.begin(), seeds.end());
   invitation.set_pool_certificate(pool.certificate);
   invitation.set_lab_key(make_key());
-  invitation.set_lab_certificate(make_lab_certificate(pool, invitation.lab_key(), lab,
-                                                      std::chrono::system_clock::now() + lifetime, max_servers, hosts));
+  invitation.set_lab_certificate(make_lab_certificate(
+      pool, invitation.lab_key(), lab, std::chrono::system_clock::now() + lifetime, max_servers, hosts, invited_us));
   return invitation;
 }
 

@@ -36,7 +36,8 @@ class Authority {
 
   // Lets up to `max_servers` join as members of `lab` until `lifetime` has passed. They stay members after that.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
-                        uint32_t max_servers = kAnyNumberOfServers, const LabHosts& hosts = std::nullopt) const;
+                        uint32_t max_servers = kAnyNumberOfServers, const LabHosts& hosts = std::nullopt,
+                        std::optional<uint64_t> invited_us = std::nullopt) const;
 
  private:
   std::filesystem::path folder_;

@@ -338,13 +338,14 @@ std::string make_pool_certificate(const std::string& key) {
 }
 
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers, const LabHosts& hosts) {
-  Request request{.subject = {{NID_organizationName, lab},
-                              {NID_commonName, "invitation " + to_hex(random_bytes(4))},
-                              {NID_description, std::to_string(system_clock::to_time_t(join_by))},
-                              {NID_title, std::to_string(max_servers)},
-                              {NID_dnQualifier, std::to_string(microseconds_since_1970(system_clock::now()))}},
-                  .extensions = kExtensionsOfALab};
+                                 uint32_t max_servers, const LabHosts& hosts, std::optional<uint64_t> invited_us) {
+  Request request{
+      .subject = {{NID_organizationName, lab},
+                  {NID_commonName, "invitation " + to_hex(random_bytes(4))},
+                  {NID_description, std::to_string(system_clock::to_time_t(join_by))},
+                  {NID_title, std::to_string(max_servers)},
+                  {NID_dnQualifier, std::to_string(invited_us.value_or(microseconds_since_1970(system_clock::now())))}},
+      .extensions = kExtensionsOfALab};
   if (hosts && hosts->empty()) request.subject.emplace_back(NID_organizationalUnitName, kNoHostsMark);
   if (hosts) {
     request.extensions.emplace_back(NID_name_constraints,

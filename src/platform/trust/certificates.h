@@ -50,7 +50,8 @@ std::string make_pool_certificate(const std::string& key);
 using LabHosts = std::optional<std::vector<std::string>>;
 // Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol.
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers = kAnyNumberOfServers, const LabHosts& hosts = std::nullopt);
+                                 uint32_t max_servers = kAnyNumberOfServers, const LabHosts& hosts = std::nullopt,
+                                 std::optional<uint64_t> invited_us = std::nullopt);
 // A host certificate repeats the lab's certificate in a server's verified `chain`, and is valid for exactly these
 // hosts.
 std::string make_host_certificate(const Signer& pool, const std::string& chain, const std::vector<std::string>& hosts);
