@@ -4,6 +4,6 @@
 
 **How it shows.** A member that works out other particles with the same digest would pass [the checks of copies](checking-copies.md), and by reading also `verify`. Nobody has tried a forgery.
 
-**What is left to do.** It needs a cryptographic hash of multisets, which changes every digest.
+**Why it stays.** It needs a cryptographic hash of multisets. That changes every digest, so no stored step or cited record would match any more, and it costs far more for each particle. No fix was built.
 
-**The test.** None yet.
+**The test.** None. It would need two sets of valid particles with one digest, which nobody has worked out.

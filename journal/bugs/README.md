@@ -70,6 +70,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [Snapshots that were due of false steps kept `revoke` from mending a run](due-snapshots-block-a-mend.md)
 - [A hostile leader's holds on single steps stayed until their run was deleted](invented-holds-outlast-a-revocation.md)
 - [A hostile leader could leave the pool's clock just short of its overflow](clock-near-its-overflow.md)
 - [Planted answers outlasted a revocation](answers-outlast-a-revocation.md)

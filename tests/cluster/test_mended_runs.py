@@ -34,6 +34,24 @@ def test_a_mended_run_keeps_its_place(tmp_path):
         assert status_of(labs)["run"]["name"] == "later"
 
 
+def test_snapshots_that_are_due_of_false_steps_do_not_keep_a_run_from_being_mended(tmp_path):
+    def snapshots():
+        return {file["name"].split(".")[0] for file in get_json(labs, "/v1/runs/main/snapshots")["files"]}
+
+    with pool_of(tmp_path, HONEST + HOSTILE) as labs:
+        labs.servers.pop(HOSTILE).kill()
+        labs.operate("submit", "--ic", IC, "--name", "main", "--snapshot-every", 50)
+        labs.advance(53)
+        labs.operate("pause")
+        with hostile_leader(labs) as leader:
+            time.sleep(1)
+            step, false = leader.end - 1, (leader.end // 50 + 10) * 50
+            leader.commit([leader.false_commit(false)], history_end=false + 1)
+        assert "It goes on from step" in labs.operate("revoke", "lab", HOSTILE).stdout
+        wait_until(lambda: get_json(labs, "/v1/runs/main/status")["step"] == step, "the true steps", 30)
+        wait_until(lambda: len(snapshots()) == step // 50 + 1, "the snapshots of the true steps")
+
+
 def test_true_steps_outlast_so_many_false_commits_that_the_history_is_thinned(tmp_path):
     with pool_of(tmp_path, HONEST + HOSTILE) as labs:
         labs.servers.pop(HOSTILE).kill()

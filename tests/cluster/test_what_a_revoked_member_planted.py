@@ -132,6 +132,9 @@ def steps_held(labs, reason):
 def test_holds_on_single_steps_end_with_the_revocation(labs, reason, expires_ms, most):
     labs.operate("submit", "--ic", IC, "--steps", 40)
     wait_for_step(labs, 40)
+    if reason == "CHECKPOINT":  # Those of the active run are tidied up anyway.
+        labs.operate("submit", "--ic", "plummer:n=100", "--name", "later", "--steps", 40)
+        wait_for_step(labs, 40, "later")
     with hostile_leader(labs) as leader:
         for step in range(1, 31):
             leader.config.retention.holds.add(reason=reason, run=leader.run.id, first=step, last=step, copies=2,

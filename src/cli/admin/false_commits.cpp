@@ -103,7 +103,8 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
     submit.set_first_digest(recorded_digest(pool, run.id(), step).value_or(""));
     pool.command(command);
   }
-  delete_for_good(pool, run.id());
+  // Snapshots of false steps may be due. Those that the branch shares are written all the same.
+  delete_for_good(pool, run.id(), 0, /*force=*/true);
 }
 
 // Returns the newest step that is left of the run, or nothing if it has no commit or the pool has yet to find out.
