@@ -84,7 +84,7 @@ def test_coarse_particles_in_a_fine_dwarf_are_no_centres(run_of, host, dwarf, se
 
 
 def test_a_sampled_group_selects_its_mass_after_a_passage(run_of):
-    run = run_of("encounter:n=160000,2.separation=60,2.pericentre=8", "--dt", 0.002, "--substeps", 80,
+    run = run_of("encounter:n=160000,2.separation=60,2.pericentre=8", "--dt", 0.004, "--substeps", 90,
                  "--softening", 0.8, "--accuracy", 0.01, steps=1)
     first, step = run.wait(0).groups(), run.wait(1)
     groups = step.groups()
