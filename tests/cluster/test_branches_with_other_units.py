@@ -42,3 +42,18 @@ def test_the_parents_steps_keep_their_physical_values(tmp_path, flags):
     first, second = json.loads((tmp_path / "record.json").read_text())["stretches"]
     assert first["units"] == {"length_cm": 3.085678e21, "mass_g": 1.989e43, "velocity_cm_s": 1e5} and "units" not in second
     driftwell("verify", tmp_path / "record.json")
+
+
+def test_the_numbers_of_a_series_have_one_meaning(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=100", "--name", "a", "--steps", 20, "--keep-every", 10, "--stay"))
+    runs.wait_for("a")
+    runs.operate("submit", "--branch", 20, "--name", "b", "--steps", 30, "--unit-length", 3.085678e18,
+                 "--unit-mass", 1.989e40)
+    runs.wait_for("b")
+    branch = package.connect(runs.pool.servers[0].url, runs.pool.token, progress=False, run="b")
+    for query, numbers in ("sums", dict(sphere=(0, 0, 0, 5))), ("profile", dict(rmax=5)), ("field", dict(points=[1, 0, 0])):
+        with pytest.raises(package.BadRequest, match="step 20 has other units"):
+            branch.series(query, 0, 30, 10, **numbers)
+    for first in 0, 20:
+        assert len(branch.series("sums", first, first + 10, 10, sphere=(0, 0, 0, 5)).steps) == 2
+    assert branch.series("sums", 0, 30, 10).count.tolist() == [100] * 4

@@ -141,3 +141,11 @@ def test_a_series_is_accepted_only_with_room_and_leaves_some_to_other_tokens(tmp
         for token, count in (ada, accepted), (bob, 1):
             wait_until(lambda: [one["stage"] for one in json.loads(ask(token, "/v1/series").body)["series"]]
                        == ["whole"] * count, "all accepted series")
+
+
+def test_a_series_whose_step_since_lies_beyond_the_end_is_blocked(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "a", "--steps", 2, "--stay"))
+    runs.wait_for("a")
+    answer = runs.pool.request(f"/v1/series/{order(runs, query='groups', since=5)}")
+    assert (answer.status, answer.headers["Driftwell-Series"]) == (503, "blocked")
+    assert b"until it is extended to step 5" in answer.body

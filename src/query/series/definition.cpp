@@ -157,6 +157,27 @@ std::vector<Array> arrays_of_picture(const StepReader& reader, const HttpRespons
   return with_provenance(reader, std::move(arrays));
 }
 
+// A query's numbers are in the units of its step, so they would change their meaning from one row to the next.
+void refuse_numbers_across_units(const PoolView& view, const pb::SeriesDefinition& series) {
+  const StringMap given = request_of(series).parameters;
+  std::string number = series.query() == "field" ? "points" : "";
+  for (const char* name : {"sphere", "box", "cut", "centre", "velocity", "observer", "rmin", "rmax", "xrange", "yrange",
+                           "width", "vmin", "vmax", "scale"}) {
+    if (number.empty() && given.contains(name)) number = name;
+  }
+  if (number.empty()) return;
+  const auto origin = [&](uint32_t row) { return &run_with_step(*view.config, view.run(), step_of_row(series, row)); };
+  const Units units = units_of(*origin(0));
+  for (uint32_t row = 1; row < series.rows(); ++row) {
+    const UnitChange change(*origin(row), units);
+    if (change.length == 1 && change.mass == 1 && change.velocity == 1) continue;
+    throw HttpError(400,
+                    "step {0} has other units than the steps before it, so {1} would change its meaning; order "
+                    "one series up to step {2}, and one from step {0} on",
+                    step_of_row(series, row).value, number, step_of_row(series, row - 1).value);
+  }
+}
+
 }  // namespace
 
 pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& request) {
@@ -199,6 +220,7 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
   HttpRequest row = request_of(series);
   if (const Followed followed(query, row); followed) followed.move(query, row);
   parse_query(query.ask, row);
+  refuse_numbers_across_units(view, series);
   const uint64_t bytes = estimate_bytes(series);
   if (bytes > kMaxBytes || bytes / rows > kMaxRowBytes) {
     throw HttpError(

@@ -23,10 +23,15 @@ SeriesId id_in(const HttpRequest& request) {
 
 Step last_step_of(const pb::SeriesDefinition& series) { return step_of_row(series, series.rows() - 1); }
 
+// Every row also reads the step that `since` names.
+Step last_step_needed(const pb::SeriesDefinition& series) {
+  return std::max(last_step_of(series), reference_step_of(series).value_or(Step{0}));
+}
+
 // Why the series will not become whole unless an operator acts, or nothing.
 std::string obstacle_to(const pb::SeriesDefinition& series, const PoolView& view) {
   const pb::Run& run = view.run();
-  const Step last = last_step_of(series);
+  const Step last = last_step_needed(series);
   if (last < view.history().end() || last.value < run.first_step()) return "";
   if (run.has_last_step() && last.value > run.last_step()) {
     return fmt::format("the run ends at step {}, so the series waits until it is extended to step {}", run.last_step(),
@@ -39,7 +44,7 @@ std::string obstacle_to(const pb::SeriesDefinition& series, const PoolView& view
 
 bool awaits_only_a_resume(const pb::SeriesDefinition& series, const PoolView& view) {
   const pb::Run& run = view.run();
-  return run.state() == pb::Run::PAUSED && (!run.has_last_step() || last_step_of(series).value <= run.last_step());
+  return run.state() == pb::Run::PAUSED && (!run.has_last_step() || last_step_needed(series).value <= run.last_step());
 }
 
 Json describe(const pb::SeriesDefinition& series, const State& state) {
