@@ -12,11 +12,8 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 **Answers**
 
-- On six seeds of `merger`, evolved discs list 17 small groups that match no satellite, against 12 in 0.6. They are probably [patches of the discs](bug-groups-list-a-patch-of-a-disc.md).
-- A coarse particle that is bound to a finely sampled satellite counts whole, which made one tiny dwarf 50% too heavy.
-- In one of a tester's scenes, `groups` counted 276 of 5,003 particles. Nobody checked how many are bound.
+- A coarse particle that is bound to a finely sampled satellite counts whole, which made one tiny dwarf 50% too heavy. A direct unbinding keeps it too, so we left that.
 - By reading, a model that has computed only its step 0 at a revocation does not get the mark `unconfirmed`.
-- The selection of a series is in each step's own units, so on a branch with other units it changes its meaning. A tester saw that once.
 
 **Waits and limits**
 

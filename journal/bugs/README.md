@@ -364,7 +364,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` missed a diffuse satellite near its host's centre](centres-missed-a-diffuse-satellite.md)
 - [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
+- [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
@@ -373,6 +375,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Some saved files did not show that their step is not sound](doubt-was-missing-from-some-files.md)
 - [A server with a fast clock brought a deleted series back](fast-clock-revived-a-series.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
+- [`groups` listed patches of cold discs](groups-listed-patches-of-discs.md)
+- [`groups` missed most of the stars about close black holes](groups-missed-close-black-holes.md)
+- [`groups` cut a galaxy in two, or gave it to its partner](groups-split-or-lost-a-galaxy.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
 - [A host took the ID of its finely sampled satellite](host-took-its-satellites-id.md)
@@ -397,6 +402,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
 - [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
 - [Series were accepted without room](series-accepted-without-room.md)
+- [A series mixed two meanings of its numbers, or waited for a step that would not come](series-across-units-or-past-the-end.md)
 - [The deletion of a replaced run's series named another run](series-deletion-named-another-run.md)
 - [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
 - [A series that had just been replayed never became whole after a revocation](series-hung-after-a-revocation.md)
@@ -416,6 +422,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The guide's formula for a step's time left out the substeps](time-of-a-step-with-substeps.md)
 - [A few tokens took a server far beyond its `--memory`](tokens-exceed-memory.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
+- [`bound` and `groups` lost much of a merging galaxy's mass in single steps](unbinding-ran-away.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
 - [A bound satellite on a wide orbit had no host](wide-satellite-had-no-host.md)
 

@@ -16,5 +16,5 @@ None of 16 galaxies, mergers and encounters of 30,000 to 300,000 particles then 
 
 **What failed.** We first guessed that the fit stopped before its centre had settled. A tolerance ten times as strict did not help.
 
-**What remains.** Evolved discs still have small groups that match no satellite. On the seeds 201 to 206 of `bench/catalogue_accuracy.py --n 40000`, the 24 catalogues list 17 of 50 to 239 particles, where 0b7dbf46 lists 12.
+**What remained** until [a later fix](groups-listed-patches-of-discs.md). Evolved discs still had small groups that match no satellite. On the seeds 201 to 206 of `bench/catalogue_accuracy.py --n 40000`, the 24 catalogues list 17 of 50 to 239 particles, where 0b7dbf46 lists 12.
 We did not unbind those. In a tester's check of a similar model, all 24 small groups kept most of their particles under direct unbinding. Both versions find all 219 satellites, and make the same two 5.6 and 7.2% too heavy.

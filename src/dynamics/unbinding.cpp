@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <span>
+#include <unordered_set>
+#include <vector>
 
 #include "dynamics/neighbours.h"
 #include "dynamics/passing_clumps.h"
@@ -19,6 +22,9 @@ constexpr size_t kSeedParticles = 31;
 constexpr size_t kFewestForVelocity = 100;
 // Several equally deep clumps keep the frame moving, so the search for passing ones cannot wait until it has settled.
 constexpr int kRoundsBetweenSearches = 15;
+// Most selections settle within twenty rounds. By this one, a round removes only a handful of particles.
+constexpr int kMaxRounds = 100;
+constexpr double kNearlyAll = 0.99;     // If this share of the mass is bound, no other frame is worth its cost.
 constexpr size_t kMostHeavyBodies = 3;  // As many as `is_dominated` allows.
 constexpr double kLightShare =
     0.05;  // Of a heavy body's mass. What is lighter does not compete with it for the centre.
@@ -150,7 +156,53 @@ Core first_nucleus_of(const Grid& grid, const Particles& particles, const Core& 
   return nucleus;
 }
 
-}  // namespace
+double mass_of(const Particles& particles) {
+  return std::accumulate(particles.mass.begin(), particles.mass.end(), 0.0);
+}
+
+// One pass from all the particles to those that stay bound.
+class Unbinding {
+ public:
+  enum class Frame {
+    nucleus,         // The mean velocity of the deepest bound particles, in whichever nuclei they lie.
+    centre_of_mass,  // That of all that remain. A `first_frame` takes its place in the first round.
+  };
+
+  Unbinding(const Physics& physics, Particles particles, const std::optional<Vector>& anchor, Frame frame,
+            const std::optional<Vector>& first_frame = std::nullopt)
+      : physics_(physics),
+        remaining_(std::move(particles)),
+        anchor_(anchor),
+        frame_rule_(frame),
+        first_frame_(first_frame) {}
+
+  void run_round();
+  bool finished() const { return finished_ || rounds_ == kMaxRounds; }
+  const Particles& remaining() const { return remaining_; }
+  BoundSystem system() const { return {remaining_, mass_of(remaining_), centre_, velocity_}; }
+
+ private:
+  bool is_bound(size_t i, const Vector& frame) const;
+  Vector median_velocity(std::span<const size_t> some) const;
+  std::vector<size_t> innermost_first() const;
+  void find_nucleus();
+  Particles bound_particles() const;
+  Particles without_passers() const;
+
+  const Physics& physics_;
+  Particles remaining_;
+  std::vector<double> potentials_;  // During a round, of the remaining particles.
+  double mass_ = 0;                 // Likewise.
+  std::optional<Vector> anchor_;
+  const Frame frame_rule_;
+  const std::optional<Vector> first_frame_;
+  Vector frame_{};
+  Vector centre_{};
+  Vector velocity_{};
+  size_t count_when_searched_ = 0;  // How many remained at the last search for passing clumps.
+  int rounds_ = 0;
+  bool finished_ = false;
+};
 
 // A particle orbits the others with its reduced mass. That matters only for a black hole that outweighs its stars.
 // A body with all the mass lies in no potential, but it is what holds its tracers.
@@ -188,7 +240,7 @@ std::vector<size_t> Unbinding::innermost_first() const {
 
 // Most of the particles may be a tidal stream or a host's halo, so a fixed fraction of them all would reach beyond a
 // small remnant.
-void Unbinding::find_frame() {
+void Unbinding::find_nucleus() {
   std::vector<size_t> order = innermost_first();
   const Vector estimate = median_velocity(std::span(order).first(std::min(kSeedParticles, order.size())));
   const auto bound = std::stable_partition(order.begin(), order.end(), [&](size_t i) { return is_bound(i, estimate); });
@@ -223,19 +275,27 @@ Particles Unbinding::bound_particles() const {
   return bound;
 }
 
+Particles Unbinding::without_passers() const {
+  const std::vector<size_t> order = innermost_first();
+  const size_t inner = *std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
+  return without_passing_clumps(physics_, remaining_, inner);
+}
+
 void Unbinding::run_round() {
+  // Passers would drag the centre of mass along.
+  if (rounds_ == 0 && frame_rule_ == Frame::centre_of_mass && anchor_) remaining_ = without_passers();
   if (remaining_.size() >= kMinParticles) {
     const double unit = force_units(physics_).potential;
     potentials_.clear();
     for (const Force& force : compute_forces(physics_, remaining_)) potentials_.push_back(unit * force.potential);
-    mass_ = std::accumulate(remaining_.mass.begin(), remaining_.mass.end(), 0.0);
-    find_frame();
+    mass_ = mass_of(remaining_);
+    find_nucleus();
+    if (frame_rule_ == Frame::centre_of_mass && mass_ > 0)
+      frame_ = rounds_ == 0 && first_frame_ ? *first_frame_ : bulk_velocity(physics_.grid, remaining_);
     Particles bound = bound_particles();
     const bool is_slow = ++rounds_ % kRoundsBetweenSearches == 0 && !bound.empty();
     if (is_slow || (bound.size() == remaining_.size() && bound.size() != count_when_searched_)) {
-      const std::vector<size_t> order = innermost_first();
-      const size_t inner = *std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
-      Particles kept = without_passing_clumps(physics_, remaining_, inner);
+      Particles kept = without_passers();
       if (kept.size() < remaining_.size()) bound = std::move(kept);
       count_when_searched_ = remaining_.size();
     }
@@ -250,6 +310,50 @@ void Unbinding::run_round() {
     centre_ = velocity_ = {NAN, NAN, NAN};
     finished_ = true;
   }
+}
+
+bool include_most_of(const BoundSystem& system, const Particles& particles) {
+  const std::unordered_set<uint64_t> members(system.members.id.begin(), system.members.id.end());
+  double shared = 0;
+  for (size_t i = 0; i < particles.size(); ++i) shared += members.contains(particles.id[i]) ? particles.mass[i] : 0;
+  return shared >= system.mass / 2;
+}
+
+}  // namespace
+
+Vector bulk_velocity(const Grid& grid, const Particles& particles) {
+  const double mass = mass_of(particles);
+  Vector mean{};
+  for (int axis = 0; axis < 3; ++axis) {
+    for (size_t i = 0; i < particles.size(); ++i)
+      mean[axis] += particles.mass[i] / mass * grid.velocity(particles.velocity[axis][i]);
+  }
+  return mean;
+}
+
+BoundSystem unbind(const Physics& physics, const Particles& particles, const std::optional<Vector>& anchor,
+                   const RoundRunner& run) {
+  Unbinding first(physics, particles, anchor, Unbinding::Frame::nucleus);
+  while (!first.finished()) run(first.remaining().size(), [&] { first.run_round(); });
+  BoundSystem system = first.system();
+
+  const auto gains_from = [&](const std::optional<Vector>& first_frame) {
+    if (system.mass >= kNearlyAll * mass_of(particles)) return false;
+    Unbinding other(physics, particles, system.members.empty() ? anchor : system.centre,
+                    Unbinding::Frame::centre_of_mass, first_frame);
+    bool may_win = true;
+    while (may_win && !other.finished()) {
+      run(other.remaining().size(), [&] {
+        other.run_round();
+        may_win = mass_of(other.remaining()) > system.mass && (!anchor || include_most_of(system, other.remaining()));
+      });
+    }
+    if (may_win) system = other.system();
+    return may_win;
+  };
+  // What has gone had its part in the first centre of mass, so the system's own may hold more.
+  if (gains_from(std::nullopt)) gains_from(bulk_velocity(physics.grid, system.members));
+  return system;
 }
 
 }  // namespace driftwell

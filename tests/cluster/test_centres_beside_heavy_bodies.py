@@ -5,7 +5,7 @@ import pytest
 
 import driftwell as client
 from support.snapshots import Snapshot, write_hdf5
-from support.workloads import Workload, blob, on_spheres
+from support.workloads import Workload, blob, on_spheres, three_holes
 
 G, SOFTENING = Workload.G, 0.02
 
@@ -112,3 +112,18 @@ def test_centres_lists_both_of_two_points_with_discs(run_of, mass):
     order = np.argsort(found.centres[:, 0])
     np.testing.assert_allclose(found.centres[order], [(0, 0, 0), (30, 0, 0)], atol=0.01)
     np.testing.assert_allclose(found.velocities[order], [(0, 0, 0), (0, 40, 0)], atol=0.01)
+
+
+@pytest.mark.parametrize("count", [1000, 5000, 100_000])
+def test_the_heavy_stars_of_a_cluster_are_no_centres(run_of, count):
+    rng = np.random.default_rng(7)
+    cluster = plummer(rng, count, 1, 1)
+    salpeter = rng.uniform(1000**-1.35, 1, count) ** (-1 / 1.35)
+    cluster.mass = salpeter / salpeter.sum()
+    np.testing.assert_allclose(run_of(cluster).centres(count=16).centres, [(0, 0, 0)], atol=0.4)
+
+
+@pytest.mark.parametrize("radius, mass_of_stars", [(0.5, 0.05), (0.5, 0.3), (1, 0)])
+def test_close_black_holes_hold_their_stars_together(run_of, radius, mass_of_stars):
+    run = run_of(three_holes(np.random.default_rng(1), radius, mass_of_stars))
+    assert run.groups().counts == pytest.approx([run.bound().bound_count], rel=0.03)

@@ -43,6 +43,15 @@ def blob(rng, n, mass=100.0, scale=10.0, centre=0.0, type=1):
     return Snapshot.of(on_spheres(rng, radii) + centre, rng.normal(size=(n, 3)) * dispersion[:, None], mass / n, type)
 
 
+def three_holes(rng, radius, mass_of_stars):
+    """Black holes with the mass 1 in all, on a circle of that radius, within 5,000 stars that have a scale of 3."""
+    stars = blob(rng, 5000, 1 + mass_of_stars, 3, type=4)
+    stars.mass[:] = mass_of_stars / len(stars)
+    angles = 2 * np.pi * np.arange(3) / 3
+    out = np.column_stack([np.cos(angles), np.sin(angles), 0 * angles])
+    return stars + Snapshot.of(radius * out, np.sqrt(Workload.G / radius / 27**0.5) * np.cross([0, 0, 1], out), 1 / 3, 5)
+
+
 def galaxy(rng, n, weight, centre):
     def cusp(count, mass, scale, type):
         root = np.sqrt(rng.uniform(0, 0.83, count))

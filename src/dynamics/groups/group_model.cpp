@@ -95,8 +95,13 @@ GroupModel shape_of(double G, std::span<const Body> bodies, std::span<const uint
   const std::span core = std::span(shells).first(size_of_core(weights, kFewestForCentre));
   const std::span wider_core = std::span(shells).first(size_of_core(weights, kFewestForVelocity));
   const bool has_heavy_centre = is_dominated(masses);
-  GroupModel group{.centre = mean_of(bodies, core, has_heavy_centre ? masses : weights, &Body::position),
-                   .velocity = mean_of(bodies, wider_core, has_heavy_centre ? masses : weights, &Body::velocity),
+  // Heavy bodies that orbit each other within most of their stars are one centre.
+  const std::span inner_half = std::span(shells).first(std::max(wider_core.size(), shells.size() / 2));
+  const auto mean = [&](std::span<const Keyed> some, Vector Body::*field) {
+    return has_heavy_centre ? mean_of(bodies, inner_half, masses, field) : mean_of(bodies, some, weights, field);
+  };
+  GroupModel group{.centre = mean(core, &Body::position),
+                   .velocity = mean(wider_core, &Body::velocity),
                    .mass = std::accumulate(masses.begin(), masses.end(), 0.0),
                    .core_radius = core.back().first};
   double squares = 0, weight = 0;
@@ -110,6 +115,37 @@ GroupModel shape_of(double G, std::span<const Body> bodies, std::span<const uint
   if (has_heavy_centre) group.half_mass_radius = shells[shells.size() / 2].first;
   group.reach = kReachInRadii * group.radii.back();
   return group;
+}
+
+// A centre that moves to the mean of its core comes to rest in any clump of a disc, and the true nucleus would then
+// become a group by itself. A wider sphere leads past such a clump. This returns its goal, if that is clearly denser.
+std::optional<Vector> denser_place_near(std::span<const Body> bodies, std::span<const uint32_t> members,
+                                        const GroupModel& group) {
+  constexpr double kClearlyDenser = 1.2;
+  constexpr int kMoves = 4;
+  std::vector<double> masses(members.size());
+  std::ranges::transform(members, masses.begin(), [&](uint32_t i) { return bodies[i].mass; });
+  if (is_dominated(masses)) return std::nullopt;
+  const std::vector<double> weights = weights_of(masses);
+  // The weight in a sphere, and its mean place.
+  const auto weigh = [&](const Vector& centre, double radius) {
+    std::pair<double, Vector> inside(0, centre);
+    for (size_t k = 0; k < members.size(); ++k) {
+      const Vector& position = bodies[members[k]].position;
+      if (squared_distance(position, centre) > radius * radius) continue;
+      inside.first += weights[k];
+      for (int axis = 0; axis < 3; ++axis)
+        inside.second[axis] += weights[k] / inside.first * (position[axis] - inside.second[axis]);
+    }
+    return inside;
+  };
+  Vector place = group.centre;
+  for (const double cores : {2.0, 1.4, 1.0}) {
+    for (int move = 0; move < kMoves; ++move) place = weigh(place, cores * group.core_radius).second;
+  }
+  if (weigh(place, group.core_radius).first > kClearlyDenser * weigh(group.centre, group.core_radius).first)
+    return place;
+  return std::nullopt;
 }
 
 // The volume of phase space within `reach` in which the energy is at most this.
@@ -271,7 +307,9 @@ double GroupModel::energy_of(const Body& body) const {
 
 bool GroupModel::may_hold(const Body& body) const {
   const double squared_radius = squared_distance(body.position, centre);
-  const double kinetic = squared_distance(body.velocity, velocity) / 2;
+  const Vector of_whole{velocity[0] + drift[0], velocity[1] + drift[1], velocity[2] + drift[2]};
+  const double kinetic =
+      std::min(squared_distance(body.velocity, velocity), squared_distance(body.velocity, of_whole)) / 2;
   return squared_radius <= reach * reach && kinetic < -kDepthMargin * potentials.front() &&
          kinetic < -kDepthMargin * potential_at(std::sqrt(squared_radius));
 }
@@ -280,7 +318,9 @@ double GroupModel::density_at(const Body& body) const {
   return may_hold(body) ? density_of_energy(*this, energy_of(body)) : 0;
 }
 
-double GroupModel::top_speed() const { return std::sqrt(-2 * kDepthMargin * potentials.front()); }
+double GroupModel::top_speed() const {
+  return std::sqrt(-2 * kDepthMargin * potentials.front()) + std::sqrt(squared_distance(drift, {}));
+}
 
 bool GroupModel::overlaps(const GroupModel& other) const {
   return std::sqrt(squared_distance(centre, other.centre)) < reach + other.reach &&
@@ -435,6 +475,7 @@ std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupMod
     }
     if (members.size() < kFewestInAGroup) return std::nullopt;
     GroupModel next = shape_of(G, bodies, members, group.centre);
+    if (const auto denser = denser_place_near(bodies, members, next)) next = shape_of(G, bodies, members, *denser);
     const bool has_settled =
         std::abs(next.mass - group.mass) <= kSettledWithin * group.mass &&
         std::sqrt(squared_distance(next.centre, group.centre)) <= 10 * kSettledWithin * next.core_radius;

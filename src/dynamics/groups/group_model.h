@@ -44,6 +44,8 @@ struct GroupModel {
   std::vector<double> energies;
   std::vector<double> densities;
   double edge = INFINITY;  // It leaves the particles above this energy to its rivals.
+  // The velocity of its centre of mass, less `velocity`, if that is known. It may hold what is bound in either frame.
+  Vector drift{};
 
   double potential_at(double radius) const;
   double energy_of(const Body& body) const;

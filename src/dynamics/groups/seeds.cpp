@@ -97,7 +97,8 @@ std::vector<uint32_t> find_heavy(std::span<const Body> bodies, const PointTree& 
 }
 
 // The stars about a black hole do not bind each other, so no probe finds them. The hole and its neighbours are a seed
-// if it holds most of them, which a coarse particle that passes through a finely sampled satellite does not.
+// if it holds most of them, which a coarse particle that passes through a finely sampled satellite does not. Many
+// neighbours are tried first, since the holes of a close pair hold their stars only together.
 std::vector<GroupModel> seeds_at_heavy_bodies(double G, std::span<const Body> bodies) {
   const auto [lightest, heaviest] = std::ranges::minmax(bodies, {}, &Body::mass);
   if (heaviest.mass <= kNeighbours * lightest.mass) return {};
@@ -105,16 +106,20 @@ std::vector<GroupModel> seeds_at_heavy_bodies(double G, std::span<const Body> bo
   std::vector<GroupModel> seeds;
   std::vector<Found> nearest;
   for (const uint32_t heavy : find_heavy(bodies, tree)) {
-    give_way();
-    tree.find_nearest(bodies[heavy].position, kNeighbours, nearest);
-    std::vector<Body> near;
-    for (const auto& [squared_radius, i] : nearest) near.push_back(bodies[i]);
-    if (!is_dominated(masses_of(near))) continue;
-    remove_or_weigh_massless(near);
-    std::vector<uint32_t> members(near.size());
-    std::iota(members.begin(), members.end(), 0);
-    std::optional<GroupModel> seed = unbind_roughly(G, near, members, bodies[heavy].position);
-    if (seed && 2 * members.size() > near.size()) seeds.push_back(std::move(*seed));
+    for (const size_t count : {kMostInASeed, kNeighbours}) {
+      give_way();
+      tree.find_nearest(bodies[heavy].position, count, nearest);
+      std::vector<Body> near;
+      for (const auto& [squared_radius, i] : nearest) near.push_back(bodies[i]);
+      if (!is_dominated(masses_of(near))) continue;
+      remove_or_weigh_massless(near);
+      std::vector<uint32_t> members(near.size());
+      std::iota(members.begin(), members.end(), 0);
+      std::optional<GroupModel> seed = unbind_roughly(G, near, members, bodies[heavy].position);
+      if (!seed || 2 * members.size() <= near.size()) continue;
+      seeds.push_back(std::move(*seed));
+      break;
+    }
   }
   return seeds;
 }

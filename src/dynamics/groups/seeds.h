@@ -9,6 +9,7 @@ namespace driftwell {
 
 // A system of up to this many bodies has a seed, whatever its profile. So has one with an eighth of them.
 constexpr size_t kMostInASeed = 1024;
+constexpr size_t kThinningOfSeeds = 8;  // So each sample may be this much thinner than the last.
 
 // A system may have several seeds. The result has the same bits on every machine.
 std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies);

@@ -18,8 +18,6 @@ constexpr uint64_t kMaxSample = 200'000;
 constexpr uint64_t kSurveySample = 131'072;
 // A force calculation takes about as long for one particle as encoding this many items of an answer.
 constexpr uint64_t kItemsInForce = 8;
-// Most selections settle within twenty rounds. By this one, a round removes only a handful of particles.
-constexpr int kMaxRounds = 100;
 
 // So many of the most massive significant peaks are tried, and then the most prominent of the rest, up to this total.
 constexpr size_t kMassivePeaks = 6;
@@ -38,11 +36,7 @@ constexpr int kMaxSearchesBehind = 3;
 constexpr size_t kFewestBehind = 400;
 
 // What is bound in one sample.
-struct System {
-  Particles members;
-  double mass = 0;
-  Vector centre{NAN, NAN, NAN};
-  Vector velocity{NAN, NAN, NAN};
+struct System : BoundSystem {
   uint64_t sample_count = 0;
   bool is_from_zoom = false;
 };
@@ -61,12 +55,8 @@ Particles without_members(const Particles& sample, const System& system) {
 }
 
 System unbind(StepReader& reader, const Particles& sample, const std::optional<Vector>& anchor) {
-  Unbinding unbinding(reader.physics(), sample, anchor);
-  for (int round = 0; round < kMaxRounds && !unbinding.finished(); ++round) {
-    reader.compute(kItemsInForce * unbinding.remaining().size(), [&] { unbinding.run_round(); });
-  }
-  const Particles& members = unbinding.remaining();
-  return {members, mass_of(members), unbinding.centre(), unbinding.velocity(), sample.size()};
+  const auto run = [&](size_t particles, const auto& round) { reader.compute(kItemsInForce * particles, round); };
+  return {unbind(reader.physics(), sample, anchor, run), sample.size()};
 }
 
 // For each particle, the half-width of the cube about the centre that just holds it. They are sorted.
@@ -117,7 +107,7 @@ class BoundSearch {
     if (found.front().mass <= sample_.selected_mass / 2) try_peaks(found);
     std::ranges::stable_sort(found, std::greater(), &System::mass);
 
-    System best{.sample_count = sample_.particles.size()};
+    System best{{}, sample_.particles.size()};
     size_t measured = 0;
     for (const System& estimate : found) {
       if (estimate.mass <= kLowestEstimate * best.mass || measured == kMaxMeasured) break;

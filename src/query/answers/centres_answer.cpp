@@ -9,6 +9,7 @@
 #include <span>
 #include <utility>
 
+#include "dynamics/groups/shoulders.h"
 #include "query/answers/answers.h"
 #include "query/answers/cells.h"
 #include "query/answers/survey.h"
@@ -17,6 +18,9 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kSample = 32768;
+// The smallest system that is promised has 20 particles in that sample, and 100 in this one.
+constexpr uint64_t kSampleWithVelocities = 5 * kSample;
+constexpr uint64_t kItemsToSearch = 40;  // For each of its particles, in the items of StepReader::compute.
 // A survey blurs a nucleus, and so may misjudge which is densest. This many more peaks are measured than were asked
 // for.
 constexpr size_t kSparePeaks = 16;
@@ -74,15 +78,20 @@ std::vector<Point> points_of(const Grid& grid, const Particles& particles, const
   return points;
 }
 
-// The greatest mass that enough particles have to sample a system. A heavier one is a body, such as a black hole.
+// The greatest mass of the particles that sample a system. A heavier one is a body, such as a black hole. Bodies are
+// few, and a gap parts their masses from the others. So the heaviest stars of a cluster are none.
 double heaviest_common_mass(std::vector<Point> points, std::span<const Point> more) {
+  constexpr double kGap = 8, kSpanOfStellarMasses = 1000;
   points.insert(points.end(), more.begin(), more.end());
   std::ranges::stable_sort(points, std::greater(), &Point::own_mass);
   double count = 0;
-  for (const Point& point : points) {
-    if (point.own_mass == 0) break;
-    count += point.mass / point.own_mass;
-    if (count >= kFewestInAPopulation) return point.own_mass;
+  for (size_t rank = 0; rank < points.size() && points[rank].own_mass > 0; ++rank) {
+    count += points[rank].mass / points[rank].own_mass;
+    if (count < kFewestInAPopulation) continue;
+    const double limit = kSpanOfStellarMasses * points[rank].own_mass;
+    size_t top = rank;
+    while (top > 0 && points[top - 1].own_mass < std::min(kGap * points[top].own_mass, limit)) --top;
+    return points[top].own_mass;
   }
   return 0;
 }
@@ -131,10 +140,9 @@ struct Sphere {
   // The share of a small displacement that one recentring undoes, along the direction in which that is least. It is 0
   // in a uniform medium, and a third in a cusp whose density goes as 1 / r.
   double stiffness = 0;
+  double effective_count = 0;  // So many equal particles would have the same noise.
 
-  bool holds_a_peak() const {
-    return stiffness > kMinStiffness + kNoiseInStiffness / std::sqrt(static_cast<double>(count));
-  }
+  bool holds_a_peak() const { return stiffness > kMinStiffness + kNoiseInStiffness / std::sqrt(effective_count); }
 };
 
 // Of a symmetric matrix with no negative eigenvalue, by power iteration from its longest row.
@@ -152,15 +160,19 @@ double greatest_eigenvalue(const std::array<Vector, 3>& matrix) {
 
 // Moves a sphere to the centre of mass of its points. Their weights fall to zero at its surface, so that it does not
 // stick where single particles enter and leave.
-Sphere recentre(const Sphere& sphere, std::span<const Point> points) {
+Sphere recentre(const Sphere& sphere, std::span<const Point> points, double common_mass) {
   Sphere moved{sphere.centre, sphere.radius};
-  double weight = 0;
+  double weight = 0, mass = 0, squared_masses = 0;
   Vector moment{};
   std::array<Vector, 3> inertia{};
   for (const Point& point : points) {
     const double depth = 1 - squared_distance(point.position, sphere.centre) / (sphere.radius * sphere.radius);
     if (depth <= 0) continue;
     ++moved.count;
+    if (point.own_mass <= common_mass) {
+      mass += point.mass;
+      squared_masses += point.mass * point.mass;
+    }
     weight += point.mass * depth;
     Vector offset;
     for (int i = 0; i < 3; ++i) offset[i] = (point.position[i] - sphere.centre[i]) / sphere.radius;
@@ -169,6 +181,8 @@ Sphere recentre(const Sphere& sphere, std::span<const Point> points) {
       for (int k = 0; k < 3; ++k) inertia[i][k] += point.mass * offset[i] * offset[k];
     }
   }
+  // A body is no sample of anything, so it adds no noise.
+  moved.effective_count = squared_masses > 0 ? mass * mass / squared_masses : static_cast<double>(moved.count);
   if (weight == 0) return moved;
   for (int i = 0; i < 3; ++i) moved.centre[i] += sphere.radius * moment[i] / weight;
   moved.stiffness = 1 - 2 * greatest_eigenvalue(inertia) / weight;
@@ -215,8 +229,8 @@ class SphereSettler {
 
   // Draws nothing.
   Sphere move_once(const Sphere& sphere) const {
-    return recentre(sphere,
-                    points_within(densest_covering(sphere.centre, sphere.radius), sphere.centre, sphere.radius));
+    return recentre(sphere, points_within(densest_covering(sphere.centre, sphere.radius), sphere.centre, sphere.radius),
+                    common_mass_);
   }
 
   // Whether one body, such as a black hole, has most of its mass.
@@ -245,7 +259,7 @@ class SphereSettler {
       };
       reader_.compute(near.size(), [&] {
         do {
-          const Vector before = std::exchange(sphere, recentre(sphere, near)).centre;
+          const Vector before = std::exchange(sphere, recentre(sphere, near, common_mass_)).centre;
           is_still = std::sqrt(squared_distance(before, sphere.centre)) < kStill * sphere.radius;
         } while (++moves < kMaxMoves && !is_still && is_in_range());
       });
@@ -411,7 +425,7 @@ void add_lone_bodies(const BodiesAndRest& points, double least_radius, std::vect
     for (const Point& other : points.bodies) {
       if (!holds(least, other.position)) room = std::min(room, squared_distance(other.position, body.position));
     }
-    lone.push_back({recentre(least, points.bodies).centre,
+    lone.push_back({recentre(least, points.bodies, 0).centre,
                     std::isinf(room) ? least_radius : std::max(least_radius, std::sqrt(room) / 2)});
   }
   std::erase_if(spheres, [&](const Sphere& sphere) {
@@ -445,6 +459,25 @@ std::vector<Sphere> find_nuclei(StepReader& reader, const PeakSurvey& survey, st
   return spheres;
 }
 
+// The self-bound systems that are no peaks. Most of such a sphere is the host's, so the velocity is the system's own.
+void add_shoulders(StepReader& reader, const pb::Selection& selection, const Cells& types,
+                   std::vector<Clump>& centres) {
+  const WeightedSample sample = draw_weighted_sample(reader, selection, types, kSampleWithVelocities);
+  std::vector<Body> known(centres.size());
+  std::ranges::transform(centres, known.begin(), [](const Clump& one) { return Body{one.centre, one.velocity}; });
+  std::vector<GroupModel> found;
+  reader.compute(kItemsToSearch * sample.particles.size(), [&] {
+    found = find_shoulders(reader.physics().G, bodies_of(reader.physics(), sample.particles), known);
+  });
+  if (found.empty()) return;
+  std::vector<Sphere> spheres(found.size());
+  std::ranges::transform(found, spheres.begin(), [](const GroupModel& one) {
+    return Sphere{one.centre, one.core_radius};
+  });
+  const std::vector<Clump> measured = measure(reader, selection, spheres);
+  for (size_t i = 0; i < found.size(); ++i) centres.emplace_back(measured[i]).velocity = found[i].velocity;
+}
+
 std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selection, const Cells& types, size_t most) {
   const PeakSurvey survey = survey_peaks(reader, selection, types, kSample);
   std::vector<Clump> centres;
@@ -454,6 +487,7 @@ std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selecti
     };
     if (std::none_of(centres.begin(), centres.end(), is_same)) centres.push_back(centre);
   }
+  if (!centres.empty() && centres.size() < most) add_shoulders(reader, selection, types, centres);
   std::stable_sort(centres.begin(), centres.end(),
                    [](const Clump& a, const Clump& b) { return a.density > b.density; });
   centres.resize(std::min(most, centres.size()));
@@ -465,7 +499,7 @@ std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selecti
 Answerer ask_centres(Parameters& parameters) {
   return [selection = parameters.selection(), most = parameters.whole("count", 1, 16).value_or(2),
           format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, most > 1 ? kSampleWithVelocities / 2 : 0);
     const Cells types = count_types(reader, selection);
     std::vector<double> positions, velocities, radii, densities;
     for (const Clump& centre : find_centres(reader, selection, types, most)) {

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+#include <utility>
+
 #include "cluster/catalog/bars.h"
 #include "query/answers/samples.h"
 
@@ -20,9 +23,12 @@ constexpr size_t kMaxBlocks = 300'000;
 constexpr double kMaxMembers = 64.0 * kMaxBlocks;
 // A group that the reference step did not have gets a number from here on. All stay exact in JSON's numbers.
 constexpr uint64_t kFirstNewId = 1'000'000'000'000;
-constexpr double kStrippedBelow = 0.8;    // Of its ancestor's mass.
-constexpr double kRegrownDeeperBy = 1.3;  // A stripped satellite is far from spherical.
-constexpr int kVotesOfAMerger = 3;        // Of a group's 48 tracers.
+constexpr double kStrippedBelow = 0.95;     // Of its ancestor's mass.
+constexpr double kRegrownDeeperBy = 1.3;    // A stripped satellite is far from spherical.
+constexpr double kDriftThatMatters = 0.03;  // Of a group's top speed.
+constexpr int kMaxRegrowths = 3;
+constexpr double kLeastOfANucleus = 0.02;  // Of its galaxy's first mass. A clump of debris has less.
+constexpr int kVotesOfAMerger = 3;         // Of a group's 48 tracers.
 
 // Nothing checks another server's part in a catalogue, so none is used across a revocation or a failed audit.
 std::string key_of(const StepReader& reader, Step reference_step) {
@@ -49,26 +55,47 @@ uint64_t owner_of(const Catalogue& catalogue, const Body& body) {
   return best.second;
 }
 
+using Votes = std::map<uint64_t, int>;  // How many of some tracers each group of the reference step had.
+
 struct Descent {
   uint64_t id = kFirstNewId;
-  std::map<uint64_t, int> votes;  // How many of its tracers each group of the reference step had.
+  Votes votes;
 };
+
+uint64_t winner_of(const Votes& votes) {
+  return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
+}
 
 std::vector<Descent> trace_descents(const StepReader& reader, std::span<const FoundModel> models,
                                     const Catalogue& reference) {
   std::set<uint64_t> tracers;
-  for (const FoundModel& found : models) tracers.insert(found.tracers.begin(), found.tracers.end());
+  for (const FoundModel& found : models) {
+    tracers.insert(found.tracers.begin(), found.tracers.end());
+    tracers.insert(found.core_tracers.begin(), found.core_tracers.end());
+  }
   std::map<uint64_t, Body> earlier =
       bodies_at(reader, reference.reference_step, std::vector(tracers.begin(), tracers.end()));
+  const auto votes_of = [&](std::span<const uint64_t> some) {
+    Votes votes{{0, 0}};
+    for (const uint64_t tracer : some) ++votes[owner_of(reference, earlier[tracer])];
+    return votes;
+  };
+  std::vector<uint64_t> nuclei;  // For each model, the group whose nucleus it has, or 0.
+  for (const FoundModel& found : models) {
+    const uint64_t id = winner_of(votes_of(found.core_tracers));
+    nuclei.push_back(id != 0 && found.model.mass > kLeastOfANucleus * reference.groups[id - 1].measured.mass ? id : 0);
+  }
   std::vector<Descent> descents;
   for (const FoundModel& found : models) {
-    std::map<uint64_t, int> votes{{0, 0}};
+    Votes votes = votes_of(found.tracers);
+    uint64_t ancestor = winner_of(votes);
+    // Where two nuclei share a halo, either model may have most of it.
+    const uint64_t nucleus = nuclei[descents.size()];
+    if (nucleus != 0 && ancestor != 0 && std::ranges::count(nuclei, ancestor) > 0 &&
+        std::ranges::count(descents, nucleus, &Descent::id) == 0)
+      ancestor = nucleus;
     uint64_t hash = descents.size();
-    for (const uint64_t tracer : found.tracers) {
-      ++votes[owner_of(reference, earlier[tracer])];
-      hash = sample_hash(tracer, hash);
-    }
-    const uint64_t ancestor = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
+    for (const uint64_t tracer : found.tracers) hash = sample_hash(tracer, hash);
     const bool inherits = ancestor != 0 && std::ranges::count(descents, ancestor, &Descent::id) == 0;
     descents.push_back({inherits ? ancestor : kFirstNewId + hash % kFirstNewId, std::move(votes)});
   }
@@ -95,27 +122,64 @@ pb::GroupErrand errand_to_measure(const Catalogue& catalogue, size_t contender) 
   return errand;
 }
 
-// Much of a stripped satellite is less dense than its host, so its fitted model is too small. It is therefore unbound
-// once from all that its ancestor's potential could hold, and gets the potential of what stays.
+// Much of a stripped satellite is less dense than its host, and after a passage a halo moves against its nucleus. The
+// fitted model is then too small. Such a group is therefore unbound from all that its ancestor's potential could hold,
+// and gets the potential of what stays. That is repeated if it shows that the group as a whole has another velocity.
 void regrow_stripped_models(StepReader& reader, Catalogue& catalogue) {
-  std::vector<GroupModel*> stripped;
-  std::vector<pb::GroupErrand> errands;
+  const auto ancestor_of = [&](size_t index) -> const GroupModel& {
+    return *std::ranges::max_element(catalogue.contenders[index].ancestors, {}, &GroupModel::mass);
+  };
+  std::vector<size_t> stripped;
   for (size_t index = 0; index < catalogue.contenders.size(); ++index) {
-    auto& [model, ancestors] = catalogue.contenders[index];
-    const auto ancestor = std::ranges::max_element(ancestors, {}, &GroupModel::mass);
-    if (ancestor == ancestors.end() || model.mass > kStrippedBelow * ancestor->mass) continue;
-    const GroupModel fitted = model;
-    model.take_potential_of(*ancestor);
-    errands.push_back(errand_to_measure(catalogue, index));
-    model = fitted;
-    stripped.push_back(&model);
+    const Contender& one = catalogue.contenders[index];
+    if (!one.ancestors.empty() && one.model.mass <= kStrippedBelow * ancestor_of(index).mass) stripped.push_back(index);
   }
-  const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
-  for (size_t index = 0; index < findings.size(); ++index) {
-    if (!findings[index].models().empty() &&
-        kRegrownDeeperBy * findings[index].models(0).mass() > stripped[index]->mass)
-      stripped[index]->take_potential_of(from_wire(findings[index].models(0)), kRegrownDeeperBy);
+  for (int round = 0; round < kMaxRegrowths; ++round) {
+    std::vector<pb::GroupErrand> errands;
+    for (const size_t index : stripped) {
+      GroupModel& model = catalogue.contenders[index].model;
+      const GroupModel own = model;
+      model.take_potential_of(ancestor_of(index));
+      errands.push_back(errand_to_measure(catalogue, index));
+      model = own;
+    }
+    const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
+    const std::vector<size_t> indices = std::exchange(stripped, {});
+    for (size_t k = 0; k < findings.size(); ++k) {
+      GroupModel& model = catalogue.contenders[indices[k]].model;
+      if (findings[k].models().empty() || kRegrownDeeperBy * findings[k].models(0).mass() <= model.mass) continue;
+      const GroupModel measured = from_wire(findings[k].models(0));
+      model.take_potential_of(measured, kRegrownDeeperBy);
+      const Vector before = std::exchange(model.drift, measured.drift);
+      if (std::sqrt(squared_distance(before, model.drift)) > kDriftThatMatters * measured.top_speed())
+        stripped.push_back(indices[k]);
+    }
   }
+}
+
+// A contender that proves to be no group leaves the contest. Its particles go to its rivals, which are measured again.
+std::vector<pb::GroupFindings> measure_contenders(StepReader& reader, Catalogue& catalogue) {
+  const std::vector<Contender>& contenders = catalogue.contenders;
+  std::vector<pb::GroupFindings> findings(contenders.size());
+  std::vector<size_t> due(contenders.size());
+  std::iota(due.begin(), due.end(), 0);
+  while (!due.empty()) {
+    std::vector<pb::GroupErrand> errands(due.size());
+    std::ranges::transform(due, errands.begin(), [&](size_t index) { return errand_to_measure(catalogue, index); });
+    std::vector<pb::GroupFindings> found = GroupErrands::run(reader, std::move(errands));
+    std::vector<size_t> leaving;
+    for (size_t k = 0; k < due.size(); ++k) {
+      if (found[k].models().empty()) leaving.push_back(due[k]);
+      findings[due[k]] = std::move(found[k]);
+    }
+    catalogue.withdrawn.insert(leaving.begin(), leaving.end());
+    due.clear();
+    for (size_t index = 0; index < contenders.size(); ++index) {
+      const auto was_rival = [&](size_t other) { return contenders[other].model.overlaps(contenders[index].model); };
+      if (!catalogue.withdrawn.contains(index) && std::ranges::any_of(leaving, was_rival)) due.push_back(index);
+    }
+  }
+  return findings;
 }
 
 Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
@@ -131,9 +195,7 @@ Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
   regrow_stripped_models(reader, catalogue);
 
   spdlog::debug("A catalogue measures {} groups", models.size());
-  std::vector<pb::GroupErrand> errands(models.size());
-  for (size_t index = 0; index < models.size(); ++index) errands[index] = errand_to_measure(catalogue, index);
-  std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
+  const std::vector<pb::GroupFindings> findings = measure_contenders(reader, catalogue);
   for (size_t index = 0; index < findings.size(); ++index) {
     if (findings[index].models().empty()) continue;
     if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
@@ -183,8 +245,9 @@ IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, S
 
 std::vector<Contender> Catalogue::contest_of(size_t contender) const {
   std::vector contest{contenders[contender]};
-  for (const Contender& other : contenders) {
-    if (&other != &contenders[contender] && other.model.overlaps(contest.front().model)) contest.push_back(other);
+  for (size_t other = 0; other < contenders.size(); ++other) {
+    if (other != contender && !withdrawn.contains(other) && contenders[other].model.overlaps(contest.front().model))
+      contest.push_back(contenders[other]);
   }
   return contest;
 }

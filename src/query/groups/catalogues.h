@@ -2,9 +2,12 @@
 // IDs.
 //
 // The groups of a *reference step*, by default the run's first, are numbered by falling mass. A group of any other step
-// has the number of the one to which most of its mass belonged then, unless a heavier group has that number. So an
-// ID depends on two steps alone, and nothing has to be stored or to be computed in order.
+// has the number of the one to which most of its mass belonged then, unless a heavier group has that number. While
+// two nuclei share a halo, each has the number of its own core's group. So an ID depends on two steps alone, and
+// nothing has to be stored or to be computed in order.
 #pragma once
+
+#include <set>
 
 #include "query/answers/admission.h"
 #include "query/groups/finder.h"
@@ -21,8 +24,9 @@ struct Catalogue {
   };
 
   Step reference_step;
-  std::vector<Contender> contenders;  // Of some, nothing may have stayed bound.
-  std::vector<Group> groups;          // The heaviest first.
+  std::vector<Contender> contenders;
+  std::set<size_t> withdrawn;  // The contenders that proved to be no groups.
+  std::vector<Group> groups;   // The heaviest first.
 
   // That contender, and then its rivals.
   std::vector<Contender> contest_of(size_t contender) const;

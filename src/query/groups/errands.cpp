@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/give_way.h"
+#include "dynamics/groups/patches.h"
 #include "dynamics/groups/seeds.h"
 #include "dynamics/unbinding.h"
 #include "dynamics/weights.h"
@@ -19,7 +20,6 @@ using namespace std::chrono_literals;
 constexpr double kSampleToFit = 12'000;
 constexpr uint64_t kSampleToMeasure = 60'000;
 constexpr size_t kTracers = 48;
-constexpr int kMaxUnbindingRounds = 100;
 // What a particle costs in each kind of work, in the items of StepReader::compute.
 constexpr uint64_t kItemsToSearch = 30, kItemsToFit = 50, kItemsInForce = 8;
 
@@ -90,37 +90,18 @@ pb::Selection near_in_phase_space(const Vector& centre, double radius, const Vec
   return selection;
 }
 
-struct Contrast {
-  double with_orbit, with_side;
-  double noise;  // Of a disc's hundreds of patches, some are rich by chance, by this many standard deviations.
-};
-constexpr Contrast kContrastOfAGroup{4, 1.5, 2};
-constexpr Contrast kContrastOfASeed{2, 0, 1};  // Its centre is still rough.
-
 // By its energy, a patch of a cold disc or cloud holds itself together. But there is about as much in phase space all
 // along its orbit, or right beside it. A group may stand out by its count, as the stars about a black hole do, or by
 // its mass, as a coarse satellite in a finely sampled host does. `around` is a sample that tells how noisy that mass
 // is.
 bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals, Contrast least,
                 std::span<const Body> around = {}) {
-  constexpr int kPlacesOnOrbit = 6;
-  constexpr double kRadiusInCores = 2, kSpeedInDispersions = 1.3, kLeastShareOfTopSpeed = 0.1;
   const GroupModel* host = host_around(rivals, model);
   if (!host) return true;
-  const double radius = std::min(kRadiusInCores * model.core_radius, model.half_mass_radius);
-  const double speed = std::max(kSpeedInDispersions * model.dispersion, kLeastShareOfTopSpeed * model.top_speed());
+  const Windows windows = windows_to_compare(*host, model);
   std::vector<pb::Selection> places;
-  for (int place = 0; place < kPlacesOnOrbit; ++place) {
-    const Body there = turned_about(*host, model, static_cast<double>(place) / kPlacesOnOrbit);
-    places.push_back(near_in_phase_space(there.position, radius, there.velocity, speed));
-  }
-  const double way = std::min(0.5, 2 * radius / std::sqrt(squared_distance(model.centre, host->centre)));
-  const auto toward = [way](Vector from, const Vector& to) {
-    for (int axis = 0; axis < 3; ++axis) from[axis] += way * (to[axis] - from[axis]);
-    return from;
-  };
-  places.push_back(
-      near_in_phase_space(toward(model.centre, host->centre), radius, toward(model.velocity, host->velocity), speed));
+  for (const Body& middle : windows.middles)
+    places.push_back(near_in_phase_space(middle.position, windows.radius, middle.velocity, windows.speed));
 
   pb::Binning counting;
   counting.set_count(true);
@@ -131,20 +112,10 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
     counts.push_back(static_cast<double>(place.count(0)));
     masses.push_back(place.mass(0));
   }
-  std::vector<double> sampled;
-  for (const Body& body : around) {
-    if (squared_distance(body.position, model.centre) <= radius * radius &&
-        squared_distance(body.velocity, model.velocity) <= speed * speed)
-      sampled.push_back(body.mass);
-  }
-  const auto is_enough = [&](const std::vector<double>& amounts, double particles) {
-    const double on_orbit = std::accumulate(amounts.begin() + 1, amounts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
-    const double sure = amounts.front() * std::max(1 - least.noise / std::sqrt(particles), 0.0);
-    return sure >= least.with_orbit * on_orbit && amounts.front() >= least.with_side * amounts.back();
-  };
-  if (is_enough(counts, counts.front())) return true;
-  const double effective = around.empty() ? counts.front() : effective_count(sampled);
-  return effective > least.noise * least.noise && is_enough(masses, effective);
+  if (least.is_met(counts, counts.front())) return true;
+  const double effective =
+      around.empty() ? counts.front() : effective_count(windows.masses_about(windows.middles.front(), around));
+  return effective > least.noise * least.noise && least.is_met(masses, effective);
 }
 
 // A model is fitted many times, so this takes two scans where `draw_weighted_sample` may take seven.
@@ -181,6 +152,18 @@ std::vector<uint64_t> draw_tracers(const Particles& members) {
   return tracers;
 }
 
+// The most tightly bound twentieth, or more of a small group.
+Particles core_of(const Physics& physics, const GroupModel& model, const Particles& members) {
+  constexpr size_t kFewest = 100, kCoresInAGroup = 20;
+  std::vector<std::pair<double, size_t>> by_energy;
+  for (const Body& body : bodies_of(physics, members)) by_energy.emplace_back(model.energy_of(body), by_energy.size());
+  std::ranges::sort(by_energy);
+  by_energy.resize(std::min(members.size(), std::max(kFewest, members.size() / kCoresInAGroup)));
+  Particles core;
+  for (const auto& [energy, i] : by_energy) core.push_back(members.get(i));
+  return core;
+}
+
 // The satellites of a host are tested in its frame. If that is off by as much as the dispersion of its disc, patches of
 // the disc seem to stand out. A sample of the whole host has too few particles in its core to prevent that.
 void sharpen_frame(StepReader& reader, std::span<Contender> contenders) {
@@ -210,10 +193,11 @@ pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contender
 
   model = *fitted;
   if (may_be_last && sample.size() > kSampleToFit / 3) sharpen_frame(reader, contenders);
-  const std::vector<uint64_t> tracers = draw_tracers(claimed_by(reader, contenders, reader.step(), sample));
+  const Particles members = claimed_by(reader, contenders, reader.step(), sample);
   pb::GroupFindings findings;
   *findings.add_models() = to_wire(model);
-  findings.mutable_tracers()->Assign(tracers.begin(), tracers.end());
+  for (const uint64_t id : draw_tracers(members)) findings.add_tracers(id);
+  for (const uint64_t id : draw_tracers(core_of(reader.physics(), model, members))) findings.add_core_tracers(id);
   return findings;
 }
 
@@ -251,6 +235,7 @@ pb::GroupModel to_wire(const GroupModel& model) {
   const auto assign = [](auto* field, const auto& values) { field->Assign(values.begin(), values.end()); };
   assign(message.mutable_centre(), model.centre);
   assign(message.mutable_velocity(), model.velocity);
+  assign(message.mutable_drift(), model.drift);
   message.set_mass(model.mass);
   message.set_half_mass_radius(model.half_mass_radius);
   message.set_core_radius(model.core_radius);
@@ -289,7 +274,8 @@ GroupModel from_wire(const pb::GroupModel& message) {
           .potentials = listed(message.potentials()),
           .energies = listed(message.energies()),
           .densities = listed(message.densities()),
-          .edge = message.edge()};
+          .edge = message.edge(),
+          .drift = message.drift_size() == 3 ? Vector{message.drift(0), message.drift(1), message.drift(2)} : Vector{}};
 }
 
 pb::Selection surroundings_of(const GroupModel& model) {
@@ -362,16 +348,15 @@ Measurement measure_group(StepReader& reader, std::span<const Contender> contend
   const pb::Selection around = surroundings_of(model);
   const Cells types = count_types(reader, around);
   const WeightedSample sample = draw_weighted_sample(reader, around, types, kSampleToMeasure);
-  Unbinding unbinding(reader.physics(), claimed_by(reader, contenders, reference_step, sample.particles), model.centre);
-  for (int round = 0; round < kMaxUnbindingRounds && !unbinding.finished(); ++round) {
-    reader.compute(kItemsInForce * unbinding.remaining().size(), [&] { unbinding.run_round(); });
-  }
-  const Particles& members = unbinding.remaining();
+  const auto run = [&](size_t particles, const auto& round) { reader.compute(kItemsInForce * particles, round); };
+  const BoundSystem bound =
+      unbind(reader.physics(), claimed_by(reader, contenders, reference_step, sample.particles), model.centre, run);
+  const Particles& members = bound.members;
   if (members.empty()) return {};
 
   GroupModel measured = model;
-  measured.centre = unbinding.centre();
-  measured.velocity = unbinding.velocity();
+  measured.centre = bound.centre;
+  measured.velocity = bound.velocity;
   measured.mass = 0;
   std::array<double, kTypes> sampled{};
   for (const uint8_t type : sample.particles.type) ++sampled[type];
@@ -388,9 +373,17 @@ Measurement measure_group(StepReader& reader, std::span<const Contender> contend
     findings.set_count(findings.count() + stands_for);
   }
   measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
+  bool is_group = true;
   reader.compute(kItemsInForce * members.size(), [&] {
-    measured.take_potential_of(shape_of(reader.physics().G, bodies_of(reader.physics(), members), measured.centre));
+    const std::vector<Body> bodies = bodies_of(reader.physics(), members);
+    // What was a group in the reference step stays one, however the tide deforms it.
+    is_group =
+        !contenders.front().ancestors.empty() || !is_patch(reader.physics().G, measured, bodies, contenders.subspan(1));
+    measured.take_potential_of(shape_of(reader.physics().G, bodies, measured.centre));
+    measured.drift = bulk_velocity(reader.physics().grid, members);
+    for (int axis = 0; axis < 3; ++axis) measured.drift[axis] -= measured.velocity[axis];
   });
+  if (!is_group) return {};
   *findings.add_models() = to_wire(measured);
   findings.set_is_exact(sample.is_whole);
   return {findings, members.id};

@@ -29,7 +29,8 @@ struct Measurement {
   pb::GroupFindings findings;
   std::vector<uint64_t> ids;  // Of the members in its sample.
 };
-// What the errand MEASURE does. Here and below, the first contender is meant, and the others are its rivals.
+// What the errand MEASURE does. The result is empty if nothing stays bound, or only a patch of a rival. Here and below,
+// the first contender is meant, and the others are its rivals.
 Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step);
 // The energy in the `measured` model up to which the particles that belong to it have its mass. That is not 0, since a
 // group that is far from spherical binds other particles than its model does.

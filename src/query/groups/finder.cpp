@@ -11,7 +11,7 @@ namespace {
 using Errand = pb::GroupErrand;
 using Box = std::array<double, 6>;
 
-constexpr double kThinning = 8;
+constexpr double kThinning = kThinningOfSeeds;
 // A box takes about a tenth of a second and 20 MB. A very large run gets larger ones, so that the plan's sample fits.
 constexpr double kUsualInABox = 120'000, kMostInABox = 600'000;
 constexpr double kMaxBoxes = 20'000;
@@ -101,7 +101,7 @@ class Field {
 
   std::vector<FoundModel> harvest() const {
     std::vector<FoundModel> found;
-    for (const Growth& growth : growths_) found.push_back({growth.model, growth.tracers});
+    for (const Growth& growth : growths_) found.push_back({growth.model, growth.tracers, growth.core_tracers});
     return found;
   }
 
@@ -110,6 +110,7 @@ class Field {
     GroupModel model;
     bool has_settled = false;
     std::vector<uint64_t> tracers;
+    std::vector<uint64_t> core_tracers;
     int fits_without_growth = 0;
   };
 
@@ -139,15 +140,17 @@ class Field {
   };
 
   // Models are fitted at the same time, so two can both take the same particles, or both leave them to the other. The
-  // one with the deeper potential then has its way, and the other is fitted again.
+  // one with the deeper potential then has its way, and the other is fitted again. That holds even if the deeper one
+  // must wait itself, or a clump in a galaxy's disc could take that galaxy from its nucleus.
   static void undo_clashes(std::vector<Fit>& fits) {
     constexpr double kComparableMass = 0.1;
     std::ranges::stable_sort(fits, {}, &Fit::potential);
     for (auto deeper = fits.begin(); deeper != fits.end(); ++deeper) {
-      for (auto other = deeper + 1; other != fits.end() && !deeper->is_undone; ++other) {
+      for (auto other = deeper + 1; other != fits.end(); ++other) {
         if (deeper->is_collapse() && other->is_collapse()) {
           const GroupModel &own = deeper->before.model, &rival = other->before.model;
-          deeper->is_undone = rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
+          // A light rival is enough to explain a nucleus, without which a model ends.
+          deeper->is_undone |= own.may_hold({rival.centre, rival.velocity});
         } else if (deeper->is_first() && deeper->after && other->is_first() && other->after) {
           const GroupModel &own = deeper->after->model, &rival = other->after->model;
           other->is_undone |= rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
@@ -179,6 +182,7 @@ class Field {
       fits[index].after = Growth{model,
                                  !grows,
                                  {found.tracers().begin(), found.tracers().end()},
+                                 {found.core_tracers().begin(), found.core_tracers().end()},
                                  before.fits_without_growth + (grows ? 0 : 1)};
     }
     undo_clashes(fits);

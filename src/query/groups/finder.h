@@ -11,7 +11,8 @@ namespace driftwell {
 
 struct FoundModel {
   GroupModel model;
-  std::vector<uint64_t> tracers;  // The IDs of a few of its particles, drawn by mass. They may repeat.
+  std::vector<uint64_t> tracers;       // The IDs of a few of its particles, drawn by mass. They may repeat.
+  std::vector<uint64_t> core_tracers;  // Likewise, of its most tightly bound ones.
 };
 
 // The heaviest comes first. Blocks, and throws as the reader does, or a 413 if there are too many particles or groups.

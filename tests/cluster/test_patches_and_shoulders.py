@@ -1,0 +1,38 @@
+"""A patch of a cold disc is neither a group nor a centre, and a diffuse satellite deep in its host is both."""
+
+import numpy as np
+import pytest
+
+import driftwell as client
+from support.snapshots import write_hdf5
+from support.workloads import Workload, blob
+
+
+def connect(pool):
+    return client.connect(pool.servers[0].url, pool.token, progress=False)
+
+
+@pytest.mark.parametrize("seed, steps", [(1, 0), (2, 0), (3, 0), (3, 2)])
+def test_a_cold_disc_has_no_satellites(start_pool, seed, steps):
+    step = connect(start_pool("--ic", f"galaxy:n=5e4,star_fraction=0.9,seed={seed}", "--substeps", 30, "--accuracy", 0.01,
+                              "--steps", steps, "--stay")).wait(steps)
+    assert step.groups(since=steps).ids.tolist() == [1]
+    assert len(step.centres(count=16).centres) == 1
+
+
+@pytest.mark.parametrize("host, count, scale, speed", [(50_000, 1000, 3, 400), (50_000, 130, 1.8, 150),
+                                                       (300_000, 260, 1.3, 300)])
+def test_a_satellite_that_is_only_a_shoulder_is_a_centre(start_pool, tmp_path, host, count, scale, speed):
+    rng, place, mass = np.random.default_rng(1), (8, 0, 0), 100 * count / host
+    satellite = blob(rng, count, mass, scale, place)
+    satellite.velocity += (0, speed, 0)
+    world = blob(rng, host, 100, 10) + satellite
+    run = connect(start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", world), *Workload(world).flags(), "--steps", 0,
+                             "--stay"))
+    assert np.linalg.norm(run.groups().centres - place, axis=1).min() < scale / 2
+    found = run.centres(count=16)
+    assert found.resolution_mass < mass and found.resolution_count < count
+    distances = np.linalg.norm(found.centres - place, axis=1)
+    assert len(distances) == 2 and distances.min() < scale / 2
+    assert found.velocities[distances.argmin()] == pytest.approx([0, speed, 0], abs=20)
+    assert len(run.centres(count=16, id_range=[1, host]).centres) == 1
