@@ -17,6 +17,6 @@ We repeated the tutorial only with 30,000 particles, where `bound(galaxy=1)` now
 **The tests.** The first two of `tests/cluster/test_masses_in_a_merger.py`.
 
 **The cost.** An unbinding takes up to three passes in place of one, and more groups are regrown. A stripped satellite can come out heavier than in the frame of its nucleus, which our benchmarks take as their reference.
-In `bench/stripped_satellites.py` the median difference went from 0.2% to 0.3%, and the worst from 4.6% to 13%. @@FAM@@
+In `bench/stripped_satellites.py` the median difference went from 0.2% to 0.3%, and the worst from 4.6% to 13%. On the seeds 201 to 206 of `bench/catalogue_accuracy.py --n 40000`, 8 of 221 satellites are now over 5% heavier, by up to 17%, where two were.
 
 **What failed.** A third pass after every first one made three of 72 stripped satellites over 15% heavier than that reference. With no third pass, two fast intruders shifted the centre of mass so that their host lost 7%.

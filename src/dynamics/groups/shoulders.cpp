@@ -5,6 +5,7 @@
 #include <iterator>
 #include <numeric>
 #include <optional>
+#include <set>
 
 #include "base/give_way.h"
 #include "dynamics/groups/patches.h"
@@ -31,6 +32,12 @@ std::vector<GroupModel> seeds_of_all_sizes(double G, std::vector<Body> bodies) {
     seeds.insert(seeds.begin(), larger.begin(), larger.end());
   }
   return seeds;
+}
+
+// A heap of bodies at one place is nothing diffuse, and the search for neighbours in it would take quadratic time.
+void keep_one_at_each_place(std::vector<Body>& bodies) {
+  std::set<Vector> places;
+  std::erase_if(bodies, [&](const Body& body) { return !places.insert(body.position).second; });
 }
 
 bool is_known(const GroupModel& model, std::span<const Body> known) {
@@ -113,6 +120,7 @@ bool stands_alone(std::span<const Body> bodies, const GroupModel& model, std::sp
 
 std::vector<GroupModel> find_shoulders(double G, std::vector<Body> bodies, std::vector<Body> known) {
   std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
+  keep_one_at_each_place(bodies);
   std::vector<GroupModel> found;
   for (const GroupModel& seed : seeds_of_all_sizes(G, bodies)) {
     if (is_known(seed, known)) continue;
