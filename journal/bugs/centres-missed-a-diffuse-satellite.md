@@ -10,13 +10,15 @@
 **The fix.** If the peaks are fewer than `count`, the front server searches a sample of 163,840 selected particles for the seeds of `groups` (`dynamics/groups/shoulders.h`).
 A seed is listed if it binds 70 of them, is round, stands out from its orbit, and is most of what moves with it.
 
-**The result.** The trials are random satellites whose central density is 0.4 to 4 times their host's at that place. `centres` lists both systems in 35 of the 40 on which we chose the limits, and in 38 of 40 new ones.
+**The result.** The trials are random satellites whose central density is 0.4 to 4 times their host's at that place. `centres` lists both systems in 37 of 40 that played no part in choosing the limits.
 [Those that are missed](../bug-wide-satellites-are-missed.md) have a scale of at least half their distance from the host's centre, and `groups` misses them too.
 
 **The test.** `test_a_satellite_that_is_only_a_shoulder_is_a_centre` in `tests/cluster/test_patches_and_shoulders.py`.
 
 **The cost.** Such an answer took five to ten times as long: 1.3 s in place of 0.2 s for 40,000 particles, and 2.8 s for a cold disc of 50,000. That was a partly unoptimised build against an optimised one, on busy cores.
+With 160,000 particles that are all at rest, it takes about 8 s of CPU time, and 40 s if they form a thin disc. More particles cost no more.
 An answer whose list is full, as with `count=1` or `follow`, costs no more. The page asks for four centres when it follows a galaxy, so it pays this.
 
 **What failed.** No limit on the contrast in density parts this satellite from noise: over 32 particles the two are 1.68 and 1.65.
 Without the last of the four tests, and with 50 bound particles, 16 steps of a merger had 27 false centres in its tails. With it, two steps list one clump.
+The first version took quadratic time for coincident particles and for cold clouds. So a heap counts as one particle, and a seed is dropped at once if it binds eight times its own mass.

@@ -5,7 +5,6 @@
 #include <iterator>
 #include <numeric>
 #include <optional>
-#include <set>
 
 #include "base/give_way.h"
 #include "dynamics/groups/patches.h"
@@ -35,9 +34,17 @@ std::vector<GroupModel> seeds_of_all_sizes(double G, std::vector<Body> bodies) {
 }
 
 // A heap of bodies at one place is nothing diffuse, and the search for neighbours in it would take quadratic time.
-void keep_one_at_each_place(std::vector<Body>& bodies) {
-  std::set<Vector> places;
-  std::erase_if(bodies, [&](const Body& body) { return !places.insert(body.position).second; });
+void sort_and_keep_one_at_each_place(std::vector<Body>& bodies) {
+  std::ranges::stable_sort(bodies, {}, &Body::position);
+  const auto coincide = [](const Body& a, const Body& b) { return a.position == b.position; };
+  bodies.erase(std::unique(bodies.begin(), bodies.end(), coincide), bodies.end());
+}
+
+// Those of the sorted bodies whose x is within that reach of the centre's.
+std::span<const Body> slab_about(std::span<const Body> bodies, const Vector& centre, double reach) {
+  const auto x_of = [](const Body& body) { return body.position[0]; };
+  return {std::ranges::lower_bound(bodies, centre[0] - reach, {}, x_of),
+          std::ranges::upper_bound(bodies, centre[0] + reach, {}, x_of)};
 }
 
 bool is_known(const GroupModel& model, std::span<const Body> known) {
@@ -72,10 +79,16 @@ std::optional<GroupModel> refined(double G, std::span<const Body> bodies, const 
   for (int round = 0; round < kRefinements; ++round) {
     give_way();
     members.clear();
-    std::ranges::copy_if(bodies, std::back_inserter(members), [&](const Body& body) {
-      return squared_distance(body.position, model.centre) <= model.reach * model.reach && model.energy_of(body) < 0;
-    });
+    std::ranges::copy_if(slab_about(bodies, model.centre, model.reach), std::back_inserter(members),
+                         [&](const Body& body) {
+                           return squared_distance(body.position, model.centre) <= model.reach * model.reach &&
+                                  model.energy_of(body) < 0;
+                         });
     if (members.size() < kFewestInAGroup) return std::nullopt;
+    const std::vector<double> masses = masses_of(members);
+    // It is a small piece of something, which has its own seed in a thinner sample.
+    if (round == 0 && std::accumulate(masses.begin(), masses.end(), 0.0) > kThinningOfSeeds * seed.mass)
+      return std::nullopt;
     const Vector middle = middle_of(members, model.centre, model.half_mass_radius);
     model = shape_of(G, members, middle);
     model.centre = middle;
@@ -90,7 +103,8 @@ std::vector<double> masses_in(const Windows& windows, std::span<const Body> bodi
   std::vector<double> totals;
   for (const Body& middle : windows.middles) {
     give_way();
-    const std::vector<double> masses = windows.masses_about(middle, bodies);
+    const std::vector<double> masses =
+        windows.masses_about(middle, slab_about(bodies, middle.position, windows.radius));
     totals.push_back(std::accumulate(masses.begin(), masses.end(), 0.0));
   }
   return totals;
@@ -120,7 +134,7 @@ bool stands_alone(std::span<const Body> bodies, const GroupModel& model, std::sp
 
 std::vector<GroupModel> find_shoulders(double G, std::vector<Body> bodies, std::vector<Body> known) {
   std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
-  keep_one_at_each_place(bodies);
+  sort_and_keep_one_at_each_place(bodies);
   std::vector<GroupModel> found;
   for (const GroupModel& seed : seeds_of_all_sizes(G, bodies)) {
     if (is_known(seed, known)) continue;
