@@ -220,6 +220,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [A branch got its grandparent's physics](branch-got-its-grandparents-physics.md)
 - [While `delete` waited for a replacement's snapshots, the old run was replaced](delete-let-the-old-run-be-replaced.md)
+- [Deleting a side run could end the epoch of all runs](deleted-side-run-ended-the-epoch.md)
 - [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
 - [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)

@@ -34,6 +34,20 @@ void write_test_file(Disk& disk, size_t bytes) {
   disk.remove(name);
 }
 
+// The steps of a deleted run can go while its last records are on their way here. That must fail no other run's.
+void write_those_still_wanted(Store& store, std::vector<SliceRecord> batch) {
+  const auto is_orphan = [&](const SliceRecord& record) {
+    return record.parent && !store.holds(record.info.slice, *record.parent);
+  };
+  for (const auto losses = store.losses();;) {
+    try {
+      return store.write(batch);
+    } catch (const DataError&) {
+      if (store.losses() != losses || std::erase_if(batch, is_orphan) == 0) throw;
+    }
+  }
+}
+
 }  // namespace
 
 pb::Record describe(const SliceRecord& record) {
@@ -102,7 +116,7 @@ void StoreWorker::write() {
       Queue::store,
       [this, batch = std::move(batch), epoch = epoch_->token()] {
         try {
-          context_.store.write(batch);
+          write_those_still_wanted(context_.store, batch);
         } catch (const DataError&) {
           // A write can be so slow that a later epoch has let the parent go, and has no use for the record.
           if (!epoch.expired()) throw;

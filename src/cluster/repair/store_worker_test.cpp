@@ -33,7 +33,8 @@ class StoreWorkerTest : public testing::Test {
   MemoryDisk disk;
   Store store{disk, {.log_bytes = 1}};
   Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
-  StoreWorker worker{context, {[] {}, [](const std::exception_ptr&) {}}};
+  int failures = 0;
+  StoreWorker worker{context, {[] {}, [this](const std::exception_ptr&) { ++failures; }}};
 };
 
 TEST_F(StoreWorkerTest, ASlowScrubDoesNotKeepOldStepsFromBeingDeleted) {
@@ -56,6 +57,16 @@ TEST_F(StoreWorkerTest, ADiskThatHasRoomAgainDoesNotKeepAWaitingRunWaitingLonger
     worker.tick();
     ASSERT_FALSE(worker.disk_report().refuses_writes());
   }
+}
+
+TEST_F(StoreWorkerTest, ALateRecordOfADeletedRunIsNoFailure) {
+  worker.store(run.step().front());
+  pool.run(1ms);
+  store.retain(Retention{});
+  store.collect_garbage();
+  pool.run(5s);
+  EXPECT_TRUE(store.versions(SampleRun::kRun).empty());
+  EXPECT_EQ(failures, 0);
 }
 
 TEST_F(StoreWorkerTest, EndlessGarbageDoesNotStopTheScrub) {
