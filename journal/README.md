@@ -235,7 +235,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
-- [Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)](bug-forces-below-the-rounding.md)
 - [The forces of a run with substeps cannot be checked](bug-forces-unchecked-with-substeps.md)
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)

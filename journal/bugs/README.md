@@ -544,6 +544,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
 - [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
+- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
+- [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
 - [Forces that cancel missed their accuracy](forces-that-cancel.md)
 - [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)

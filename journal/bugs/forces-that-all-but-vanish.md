@@ -34,4 +34,4 @@ shows that the second walk depends neither on the cuts nor on the CPU.
 that version 6 got right. For a merger of 24 million particles on 600 simulated servers, the servers exchanged 4% more bytes of cells,
 and the busiest of them twice as many messages.
 
-**What came next.** [Stronger cancellation still](../bug-forces-below-the-rounding.md) needed doubles throughout.
+**What came next.** [Stronger cancellation still](forces-below-the-rounding.md) needed doubles throughout.

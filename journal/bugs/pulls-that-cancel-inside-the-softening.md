@@ -19,7 +19,7 @@ Version 8 had the same fault on slightly other inputs. Among 647 random sets of 
 
 Older versions keep their bits, and add the first of these to their estimate of the error, so they warn. Version 8 warned on each of the 24 sets that it missed. They have no estimate for the second cause by itself.
 
-Of those 24 sets, version 9 now meets the limits on 22, and warns on one whose pulls are 3e9 times their sum, which is [the known limit](../bug-forces-below-the-rounding.md). In the last, one particle of 1,303 is off, which the promise allows.
+Of those 24 sets, version 9 now meets the limits on 22, and warns on one whose pulls are 3e9 times their sum, which is [the known limit](forces-below-the-rounding.md). In the last, one particle of 1,303 is off, which the promise allows.
 Of 300 new sets, 276 met the limits on a sample of 400 particles, 18 missed them and warned, and 3 were refused. In the other 3 only the 99.9th percentile of that sample was over, through a single particle.
 
 **Tests.** `test_a_cluster_at_the_barycentre_of_a_binary` in `tests/cli/test_deep_inside_the_softening.py` fails without the fix. `HoldsForStarsThatMeetATinyClumpPairByPair` covers the sum, and was not run without the fix.

@@ -15,4 +15,4 @@ coarse accuracy and did not try again, and the tester showed that it spoiled the
 **Test.** `FetchesLittleForAForceThatSymmetryMakesZero` in `src/gravity/force_pass_test.cpp`, which failed before the fix, and
 `test_a_coarse_accuracy_inside_an_evenly_spaced_shell`.
 
-**Cost.** Where the pulls of a very large run cancel almost exactly, the bound on memory comes before the accuracy. That is a known issue.
+**Cost.** Where the pulls of a very large run cancel almost exactly, the bound on memory came before the accuracy, [until physics version 11](forces-below-the-rounding.md).

@@ -35,7 +35,8 @@ constexpr uint32_t kFirstVersionThatResolvesHeaps = 6;
 constexpr uint32_t kFirstVersionThatResolvesWeakKicks = 6;
 constexpr uint32_t kFirstVersionThatResolvesCancelledKicks = 9;
 constexpr uint32_t kFirstVersionWithTheEncountersStep = 11;
-// A larger input gets no direct sum at the usual accuracy, and floats give out before its velocity grid does.
+constexpr uint32_t kFirstVersionThatSamplesCancelledKicks = 11;
+// A larger input is not loaded to choose its grid.
 constexpr uint64_t kMostParticlesForTrialForces = 1 << 18;
 
 using TypeSet = std::array<bool, kTypes>;
@@ -330,9 +331,13 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
       initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
     }
   }
-  if (!restore && initial.physics.version >= kFirstVersionThatResolvesCancelledKicks &&
-      extent.count <= kMostParticlesForTrialForces) {
-    if (const auto kick = unresolved_cancelled_kick(load(reader, initial.physics.grid, ic), initial.physics)) {
+  const bool is_large = extent.count > kMostParticlesForTrialForces;
+  if (!restore && initial.physics.version >=
+                      (is_large ? kFirstVersionThatSamplesCancelledKicks : kFirstVersionThatResolvesCancelledKicks)) {
+    const std::optional<double> kick =
+        is_large ? unresolved_cancelled_kick(reader, found.survey.specimens(), initial.physics)
+                 : unresolved_cancelled_kick(load(reader, initial.physics.grid, ic), initial.physics);
+    if (kick) {
       extent.cancelled_kick = *kick;
       initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
     }

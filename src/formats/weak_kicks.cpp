@@ -19,6 +19,16 @@ struct Percentile {
 constexpr Percentile kPercentiles[] = {{1e-2, 5}, {1e-3, 20}};
 constexpr double kRoundingError = 0.5;  // In units of the grid.
 constexpr size_t kMaxDirectSums = 128;
+constexpr size_t kMostSuspects = 1 << 13;   // A thousandth of them is still several.
+constexpr double kSuspectCancellation = 8;  // The sizes of the pulls over their sum, which sampling noise keeps low.
+
+double finest_softening(const Physics& physics) {
+  double finest = INFINITY;
+  for (const double softening : physics.softening) {
+    if (softening > 0) finest = std::min(finest, softening);
+  }
+  return finest;
+}
 
 // Sums the sizes of the pulls on one particle, with the finest softening. That is no less than its true kick, so no
 // input is refused for a kick that the grid could resolve.
@@ -27,10 +37,8 @@ class KickBound {
   KickBound(const Survey::Specimen& target, uint64_t count, const Physics& physics)
       : position_(target.position),
         own_share_(target.mass / static_cast<double>(count)),
-        g_dt_(physics.G * std::abs(physics.dt)) {
-    for (const double softening : physics.softening) {
-      if (softening > 0) softening_ = std::min(softening_, softening);
-    }
+        g_dt_(physics.G * std::abs(physics.dt)),
+        softening_(finest_softening(physics)) {
     const Vector external = external_force(physics, position_).acceleration;
     kick_ = std::hypot(external[0], external[1], external[2]) * std::abs(physics.dt);
   }
@@ -49,7 +57,7 @@ class KickBound {
   Vector position_;
   double own_share_;
   double g_dt_;
-  double softening_ = INFINITY;
+  double softening_;
   double kick_ = 0;
 };
 
@@ -84,7 +92,65 @@ std::vector<double> sum_directly(const ParticleSource& reader, std::vector<KickB
   return kicks;
 }
 
+// Sums the pulls on one place, with the finest softening and without G.
+struct NetPull {
+  void add(const double* source, double mass) {
+    const Vector d{source[0] - position[0], source[1] - position[1], source[2] - position[2]};
+    const double distance = length(d), softened = std::max(distance, softening);
+    const double strength = mass / (softened * softened * softened);
+    for (int axis = 0; axis < 3; ++axis) sum[axis] += strength * d[axis];
+    sizes += strength * distance;
+  }
+  static double length(const Vector& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[2] * v[2]); }
+
+  Vector position;
+  double softening;
+  Vector sum{};
+  double sizes = 0;
+};
+
+// The first few sources rule out most places.
+bool seems_to_cancel(NetPull pull, std::span<const Survey::Specimen> sources) {
+  for (size_t i = 0; i < sources.size(); ++i) {
+    pull.add(sources[i].position.data(), sources[i].mass);
+    if (i == kMostSuspects / 8 && 2 * NetPull::length(pull.sum) > pull.sizes) return false;
+  }
+  return kSuspectCancellation * NetPull::length(pull.sum) < pull.sizes;
+}
+
 }  // namespace
+
+std::optional<double> unresolved_cancelled_kick(const ParticleSource& reader, std::vector<Survey::Specimen> specimens,
+                                                const Physics& physics) {
+  std::ranges::sort(specimens, {}, &Survey::Specimen::lot);
+  specimens.resize(std::min(specimens.size(), kMostSuspects));
+  std::vector<NetPull> suspects;
+  size_t tried = 0;
+  for (; tried < specimens.size() && suspects.size() < kMaxDirectSums; ++tried) {
+    const NetPull pull{specimens[tried].position, finest_softening(physics)};
+    if (seems_to_cancel(pull, specimens)) suspects.push_back(pull);
+  }
+  const size_t exempt = tried / 2000;  // Half of what a step allows, since this is a sample.
+  if (suspects.size() <= exempt) return std::nullopt;
+
+  reader.read([&](const Batch& batch) {
+    tbb::parallel_for(size_t{0}, suspects.size(), [&](size_t target) {
+      NetPull pull = suspects[target];
+      for (size_t i = 0; i < batch.size(); ++i) pull.add(&batch.position[3 * i], batch.mass[i]);
+      suspects[target] = pull;
+    });
+  });
+  std::vector<double> weak;
+  for (const NetPull& pull : suspects) {
+    Vector kick = external_force(physics, pull.position).acceleration;
+    for (int axis = 0; axis < 3; ++axis) kick[axis] = (kick[axis] + pull.sum[axis] * physics.G) * physics.dt;
+    const double size = NetPull::length(kick);
+    if (size > 0 && size < least_kick_in_units(physics) * physics.grid.velocity_unit)
+      weak.push_back(std::ldexp(1.0, std::ilogb(size)));
+  }
+  std::ranges::sort(weak);
+  return exempt < weak.size() ? std::optional(weak[exempt]) : std::nullopt;
+}
 
 std::optional<double> unresolved_weak_kick(const ParticleSource& reader, std::vector<Survey::Specimen> specimens,
                                            const InputExtent& extent, const Physics& physics) {

@@ -18,5 +18,9 @@ std::optional<double> unresolved_weak_kick(const ParticleSource& reader, std::ve
 // so many kicks are too weak for the grid that a step would warn, it gives the kick that a grid must resolve to end
 // that.
 std::optional<double> unresolved_cancelled_kick(const Particles& particles, const Physics& physics);
+// The same for a file that is too large to load, from direct sums for some specimens. It is read again only if the
+// pulls of the specimens on each other seem to cancel.
+std::optional<double> unresolved_cancelled_kick(const ParticleSource& reader, std::vector<Survey::Specimen> specimens,
+                                                const Physics& physics);
 
 }  // namespace driftwell

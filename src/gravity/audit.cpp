@@ -42,8 +42,10 @@ void copy_moments(const Cell& from, Cell& to) {
 class SampleWriter : public WalkObserver {
  public:
   SampleWriter(const TopTree& top, std::span<const uint32_t> branch_nodes, std::span<const Force> forces,
-               const Misfits& misfits)
-      : top_(top), branch_nodes_(branch_nodes), forces_(forces), misfits_(misfits) {}
+               std::span<const Witness> replaced, const Misfits& misfits)
+      : top_(top), branch_nodes_(branch_nodes), forces_(forces), misfits_(misfits) {
+    for (const Witness& one : replaced) replaced_[one.place] = one.force;
+  }
 
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
@@ -96,13 +98,16 @@ class SampleWriter : public WalkObserver {
     for (int i = 0; i < cell.count; ++i) {
       const uint32_t slot = cell.leaf->slot[i];
       writer_.put_flag(slot != kNoSlot);
-      if (slot != kNoSlot) found_.push_back(forces_[slot]);
+      if (slot == kNoSlot) continue;
+      const auto replaced = replaced_.find(slot);
+      found_.push_back(replaced == replaced_.end() ? forces_[slot] : replaced->second);
     }
   }
 
   const TopTree& top_;
   std::span<const uint32_t> branch_nodes_;
   std::span<const Force> forces_;
+  std::map<uint32_t, Force> replaced_;
   const Misfits& misfits_;
   CellSet opened_;
   uint64_t opened_cells_ = 0;                       // That have been written.
@@ -190,8 +195,8 @@ class Auditor {
 }  // namespace
 
 Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> branch_nodes,
-                        std::span<const Force> forces, const Misfits& misfits) {
-  return SampleWriter(top, branch_nodes, forces, misfits).write(rules);
+                        std::span<const Force> forces, std::span<const Witness> replaced, const Misfits& misfits) {
+  return SampleWriter(top, branch_nodes, forces, replaced, misfits).write(rules);
 }
 
 }  // namespace driftwell::fmm

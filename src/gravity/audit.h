@@ -11,8 +11,9 @@
 
 namespace driftwell::fmm {
 
-// For these branch nodes of the tree, in rising order, whose walk must have finished.
+// For these branch nodes of the tree, in rising order, whose walk must have finished. `replaced` has the walk's own
+// result for each slot whose force a direct sum has since replaced.
 Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> branch_nodes,
-                        std::span<const Force> forces, const Misfits& misfits);
+                        std::span<const Force> forces, std::span<const Witness> replaced, const Misfits& misfits);
 
 }  // namespace driftwell::fmm

@@ -185,7 +185,8 @@ bool audit(const Physics& physics, ByteView sample);
 // with hole substeps, its passes take the black holes for tracers, which `compute_forces` never does.
 class Gravity {
  public:
-  // Any thread may raise `has_mail`, and a turn of the walk then soon ends.
+  // Any thread may raise `has_mail`, and a turn of the walk then soon ends. Without it, a new Gravity that is given
+  // the same messages at the same points sends the same ones.
   explicit Gravity(const Physics& physics, const std::atomic<bool>* has_mail = nullptr);
   ~Gravity();
 

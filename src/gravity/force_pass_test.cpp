@@ -6,6 +6,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "gravity/direct.h"
 #include "gravity/pass.h"
 #include "gravity/simd.h"
 #include "gravity/simulated_pass.h"
@@ -240,6 +241,42 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut) {
     }
     SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 7, 7, 7));
     simulated_pass.run(shuffled(7));
+    ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
+    for (const SimulatedPass::Server& server : simulated_pass.servers())
+      EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+  }
+}
+
+// Masses in opposite pairs that differ by less than a float can tell, so that only this difference pulls at the centre.
+TEST(ForcePass, SharesDirectSumsInARunTooLargeToFetch) {
+  World world(11);
+  world.shell(140'000, 1, 2000);
+  for (size_t i = 0, count = world.particles.size(); i < count; ++i) {
+    Particle opposite = world.particles.get(i);
+    for (int64_t& x : opposite.position) x = 2 * Grid::kPositionCentre - x;
+    opposite.id = ~opposite.id;
+    opposite.mass *= 1 + 1e-8;
+    world.particles.push_back(opposite);
+  }
+  const size_t first = world.particles.size();
+  const Particles& particles = world.shell(100, 0, 1e-3).add({0, 0, 0}, 0).particles;
+  const Physics physics = plain_physics();
+  const std::vector<Force> expected = compute_forces(physics, particles);
+  for (size_t i = first; i < particles.size(); ++i) {
+    const Vector exact =
+        direct_field(physics, particles, std::vector{probe_of(physics, particles.get(i))})[0].acceleration;
+    for (int axis = 0; axis < 3; ++axis) {
+      ASSERT_NEAR(expected[i].acceleration[axis] * force_units(physics).acceleration, exact[axis],
+                  physics.accuracy * std::hypot(exact[0], exact[1], exact[2]));
+    }
+  }
+  for (const char* name : {"avx2", "avx512"}) {
+    limit_simd(name);
+    EXPECT_TRUE(same_bits(compute_forces(physics, particles), expected)) << name;
+  }
+  for (const int servers : {2, 23}) {
+    SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 3 * servers, servers, 11));
+    simulated_pass.run(shuffled(servers));
     ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
     for (const SimulatedPass::Server& server : simulated_pass.servers())
       EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));

@@ -21,6 +21,9 @@ constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe
 // A hedged walk has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
 constexpr float kToleranceOfAHedgedWalk = 0.4F;
 constexpr size_t kBytesOfBriefReplies = 100'000;
+// A server answers a round of direct sums in one turn, of about 30 ms. Where no mail can come, turns may be long.
+constexpr size_t kPairsSummedInTurn = 20'000'000;
+constexpr size_t kMostSumsInARound = 16'384;
 
 size_t bytes_of(std::span<const RemoteCells::Received> messages) {
   size_t bytes = 0;
@@ -46,7 +49,9 @@ Pass::Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecas
       domain_(std::move(domain)),
       forecasts_(std::move(forecasts)),
       workspace_(workspace),
-      lease_(workspace) {}
+      lease_(workspace) {
+  workspace.cost_of_direct_sums = 0;
+}
 
 Pass::Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace)
     : Pass(rules, std::move(domain), std::vector<RangeForecast>(), workspace) {
@@ -70,7 +75,9 @@ void Pass::admit(std::span<const Latecomers> latecomers) {
 }
 
 void Pass::receive_cell_message(ServerId from, Bytes bytes) {
-  auto& inbox = kind_of(bytes) == Message::border ? borders_ : cell_messages_;
+  const Message kind = kind_of(bytes);
+  const bool is_about_sums = kind == Message::sum_request || kind == Message::sum_reply;
+  auto& inbox = kind == Message::border ? borders_ : is_about_sums ? sum_messages_ : cell_messages_;
   inbox.push_back({from, std::move(bytes)});
 }
 
@@ -82,6 +89,9 @@ void Pass::receive_top(std::vector<Bytes> summaries, uint64_t count) {
 }
 
 ForcePass::Output Pass::advance() {
+  std::vector<CellMessage> sums;
+  for (const RemoteCells::Received& one : std::exchange(sum_messages_, {}))
+    direct_sums().receive(one.from, one.bytes, sums);
   Output output;
   switch (stage_) {
     case Stage::sorting:
@@ -105,6 +115,7 @@ ForcePass::Output Pass::advance() {
     case Stage::failed:
       break;
   }
+  std::ranges::move(sums, std::back_inserter(output.cell_messages));
   for (const CellMessage& cell_message : output.cell_messages) {
     if (!domain_.is_owner(cell_message.to)) throw DataError("a message names a server that owns no particles");
   }
@@ -246,8 +257,43 @@ ForcePass::Output Pass::walk() {
   for (const CellMessage& sent : output.cell_messages) message_bytes_ += sent.bytes.size();
   delegations_->race_last_hedged_walk();
   output.more = work_queue_->has_work() || (!cell_messages_.empty() && !work_queue_->finished());
-  if (work_queue_->finished()) finish();
+  if (work_queue_->finished()) work_queue_->unsettled().empty() ? finish() : sum_directly(output);
   return output;
+}
+
+DirectSums& Pass::direct_sums() {
+  if (stage_ < Stage::awaiting_top || stage_ == Stage::failed) throw DataError("a sum was asked of an unbuilt tree");
+  if (!direct_sums_) {
+    direct_sums_.emplace(rules_, publication_ ? &publication_->tree.cell(TopTree::kRoot) : nullptr,
+                         workspace_.cost_of_direct_sums);
+  }
+  return *direct_sums_;
+}
+
+// Ends one round and begins the next, or finishes the pass.
+void Pass::sum_directly(Output& output) {
+  if (brief_) throw DataError("a range that needs direct sums is left to its owner");
+  if (direct_sums().awaits_replies()) return;
+  direct_sums().close_round(count_, forces_, doubtful_sums_);
+  const std::span<const Unsettled> rest = work_queue_->unsettled().subspan(walked_forces_.size());
+  if (rest.empty()) return finish();
+
+  std::set<ServerId> peers;
+  for (size_t range = 0; range < forecasts_.size(); ++range) {
+    if (!forecasts_[range].is_empty) peers.insert(domain_.owners()[range]);
+  }
+  peers.erase(domain_.self());
+  const size_t in_a_turn = kPairsSummedInTurn * (peers.size() + 1) / count_ / kLanes * kLanes;
+  const size_t most =
+      workspace_.has_mail == nullptr ? kMostSumsInARound : std::clamp<size_t>(in_a_turn, kLanes, kMostSumsInARound);
+  const std::span<const Unsettled> round = rest.first(std::min(rest.size(), most));
+  for (const Unsettled& particle : round) walked_forces_.push_back({particle.slot, forces_[particle.slot]});
+  output.more |= peers.empty();
+  direct_sums().open_round(round, std::move(peers), output.cell_messages);
+}
+
+double Pass::cost_so_far() const {
+  return work_queue_ ? work_queue_->cost_so_far() + workspace_.cost_of_direct_sums : 0;
 }
 
 // Replies that come now bring cells that the walk did not need after all.
@@ -274,8 +320,10 @@ std::vector<uint32_t> Pass::doubtful_forces(size_t i) const {
   std::vector<uint32_t> places;
   if (!work_queue_) return places;
   const uint32_t first = domain_.first_slot(i), end = domain_.first_slot(i + 1);
-  for (const uint32_t slot : work_queue_->doubtful_slots()) {
-    if (slot >= first && slot < end) places.push_back(slot - first);
+  for (const std::span<const uint32_t> slots : {work_queue_->doubtful_slots(), std::span(doubtful_sums_)}) {
+    for (const uint32_t slot : slots) {
+      if (slot >= first && slot < end) places.push_back(slot - first);
+    }
   }
   std::ranges::sort(places);
   return places;
@@ -312,7 +360,9 @@ Bytes Pass::audit_sample(double share, uint64_t seed) const {
   for (size_t i = 0, first = random() % own.size(); i < count; ++i)
     branch_nodes.push_back(own[(first + i) % own.size()]);
   std::sort(branch_nodes.begin(), branch_nodes.end());
-  return branch_nodes.empty() ? Bytes() : make_audit_sample(rules_, *top_, branch_nodes, forces_, remote_->misfits());
+  return branch_nodes.empty()
+             ? Bytes()
+             : make_audit_sample(rules_, *top_, branch_nodes, forces_, walked_forces_, remote_->misfits());
 }
 
 ForcePass::Progress Pass::progress() const {

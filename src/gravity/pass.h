@@ -3,11 +3,13 @@
 //   2. It builds its buckets, the shared ones when the neighbours' messages have come (buckets.h).
 //   3. It publishes a few summaries, and builds the top of the tree from those of the others (top_tree.h).
 //   4. It walks (work_queue.h), while it fetches deeper cells from its peers and serves them its own (remote_cells.h).
+//   5. It has all servers sum the pulls on those of its particles that the walk has left in doubt (direct_sums.h).
 #pragma once
 
 #include <optional>
 
 #include "gravity/delegation.h"
+#include "gravity/direct_sums.h"
 #include "gravity/exchange/buckets.h"
 #include "gravity/work_queue.h"
 
@@ -29,7 +31,7 @@ class Pass : public ForcePass {
   Output advance() override;
 
   Stage stage() const override { return stage_; }
-  double cost_so_far() const override { return work_queue_ ? work_queue_->cost_so_far() : 0; }
+  double cost_so_far() const override;
   Bytes summaries() const override;
   std::vector<GridBox> boxes(size_t i) const override;
   std::span<const Force> forces(size_t i) const override;
@@ -55,6 +57,8 @@ class Pass : public ForcePass {
   Output walk();
   Output serve();
   void finish();
+  DirectSums& direct_sums();
+  void sum_directly(Output& output);
   std::vector<uint32_t> buckets_without(std::span<const Key> keys) const;
   std::vector<Summary> own_summaries() const;
   size_t turn(size_t particles) const;
@@ -72,6 +76,7 @@ class Pass : public ForcePass {
   uint64_t count_ = 0;  // Of all servers' particles.
   std::vector<RemoteCells::Received> borders_;
   std::vector<RemoteCells::Received> cell_messages_;
+  std::vector<RemoteCells::Received> sum_messages_;
   size_t message_bytes_ = 0;
   bool has_asked_early_ = false;
 
@@ -84,6 +89,10 @@ class Pass : public ForcePass {
   std::optional<RemoteCells> remote_;
   std::optional<WorkQueue> work_queue_;
   std::optional<Delegations> delegations_;
+
+  std::optional<DirectSums> direct_sums_;  // Once they are needed.
+  std::vector<Witness> walked_forces_;     // By slot: those that direct sums replace, in the order of their rounds.
+  std::vector<uint32_t> doubtful_sums_;
 };
 
 }  // namespace driftwell::fmm

@@ -41,6 +41,7 @@ struct VersionConstants {
   bool has_shortcuts = false;
   bool has_wider_limits = false;
   bool sums_whole_masses = false;
+  bool shares_direct_sums = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -66,7 +67,7 @@ constexpr VersionConstants kVersions[] = {
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15,
      .most_cancellation = 12},
-    // Version 8: see journal/bug-forces-below-the-rounding.md.
+    // Version 8: see journal/bugs/forces-below-the-rounding.md.
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
@@ -111,7 +112,8 @@ constexpr VersionConstants kVersions[] = {
      .guards_only_where_needed = true,
      .heeds_weakest_field = true,
      .has_shortcuts = true,
-     .sums_whole_masses = true},
+     .sums_whole_masses = true,
+     .shares_direct_sums = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -174,6 +176,7 @@ Rules::Rules(const Physics& physics)
   most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(fineness, 1.F)));
   may_sum_directly = constants.may_sum_directly;
   sums_whole_masses = constants.sums_whole_masses;
+  shares_direct_sums = constants.shares_direct_sums;
   keeps_remainders = constants.keeps_remainders;
   keeps_far_remainders =
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
@@ -189,6 +192,7 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   Rules rules = *this;
   rules.precise |= count <= kFewBodies;
   rules.may_sum_directly = allows_direct_sum_of(count);
+  rules.shares_direct_sums &= !rules.may_sum_directly;
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
   rules.has_shortcuts &= smallness >= 1 && !precise;
   rules.has_wider_limits &= rules.has_shortcuts;

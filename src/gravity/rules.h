@@ -91,6 +91,8 @@ struct Rules {
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;
   bool sums_whole_masses;  // Whether that sum adds what the masses have lost as floats.
+  // Whether a run that is too large for that has all its servers share such sums: see direct_sums.h.
+  bool shares_direct_sums;
   // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded. Pulls
   // that cancel inside the softening then give a leaf its own walk too.
   bool keeps_remainders;

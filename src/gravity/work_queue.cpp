@@ -71,7 +71,8 @@ std::vector<uint32_t> WorkQueue::walked_branch_nodes() const {
 void WorkQueue::work(size_t particles, RemoteCells& remote) {
   const size_t least = std::min(particles, kLeastParticlesInTurn * thread_count());
   std::atomic<bool> must_ask = false;
-  const auto is_cut_short = [&] { return must_ask || (workspace_.has_mail != nullptr && *workspace_.has_mail); };
+  // Without a mailbox the turns must not depend on the threads' timing, since SpilledForces repeats them.
+  const auto is_cut_short = [&] { return workspace_.has_mail != nullptr && (must_ask || *workspace_.has_mail); };
   for (size_t done = 0; done < particles && has_work() && (done < least || !is_cut_short());) {
     std::vector<Task> batch = take_batch(particles - done);
     size_t certain = 0;
@@ -131,6 +132,7 @@ JobResult WorkQueue::run(const Task& task) const {
 void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   if (!task.job.target->is_upper) costs_[task.bucket] += result.cost;
   doubtful_.insert(doubtful_.end(), result.doubtful.begin(), result.doubtful.end());
+  unsettled_.insert(unsettled_.end(), result.unsettled.begin(), result.unsettled.end());
   for (const Refinement& refinement : result.refinements) {
     const Target target = describe_leaf(*refinement.target, refinement.tolerance);
     Target& finest = workspace_.refined_buckets.try_emplace(name_of(task.bucket), target).first->second;

@@ -30,6 +30,7 @@ class WorkQueue {
   bool finished() const { return !has_work() && stalled_.empty(); }
   double cost_so_far() const { return std::reduce(costs_.begin(), costs_.end()); }
   std::span<const uint32_t> doubtful_slots() const { return doubtful_; }
+  std::span<const Unsettled> unsettled() const { return unsettled_; }  // It only grows.
 
   std::span<const uint32_t> own_branch_nodes() const { return own_branch_nodes_; }
   std::vector<uint32_t> walked_branch_nodes() const;  // Those that are not set aside.
@@ -64,6 +65,7 @@ class WorkQueue {
   std::vector<bool> goes_first_;
   std::vector<double> costs_;
   std::vector<uint32_t> doubtful_;
+  std::vector<Unsettled> unsettled_;
 };
 
 }  // namespace driftwell::fmm

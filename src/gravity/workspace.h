@@ -50,6 +50,7 @@ struct Workspace {
   std::array<bool, 2> in_use{};
   size_t current = 0;
   SortMemory sort;
+  double cost_of_direct_sums = 0;  // Since the newest pass began, from either tree.
   // Hints for the next pass's early requests. Nothing below the branch nodes of that tree may be read.
   std::shared_ptr<const TopTree> last_top;
   std::vector<Target> last_lanes;

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import h5py
 import numpy as np
 import pytest
 
@@ -89,3 +90,24 @@ def test_written_forces_have_a_warning_of_their_own(version, is_accurate, tmp_pa
     for command in ("evolve", *flags), ("export", "--from", tmp_path / "run"):
         said = driftwell(*command, "--forces", "--out", tmp_path / "out.hdf5").stderr
         assert ("may miss --accuracy" not in said) == is_accurate
+
+
+@pytest.mark.parametrize("spread_of_masses", [0, 1e-5, 1e-2])
+def test_tracers_inside_a_shell_too_large_for_one_server_to_fetch(spread_of_masses, evolve):
+    workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 300_000)
+    workload.snapshot.mass[2000:] *= 1 + spread_of_masses * np.random.default_rng(1).random(300_000)
+    snapshot = evolve(workload, 0, "--forces").snapshot()
+    errors = direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]
+    assert np.median(errors) <= 1e-3 and errors.max() <= 5e-3
+
+
+def test_a_pool_shares_the_sums_for_such_tracers_with_the_same_bits(tmp_path):
+    workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 270_000)
+    flags = "--ic", write_hdf5(tmp_path / "in.hdf5", workload.snapshot), *workload.flags(), "--steps", 1, "--threads", 1
+    assert "may miss --accuracy" not in driftwell("run", *flags, "--dir", tmp_path / "run", "--servers", 3).stderr
+    driftwell("export", "--from", tmp_path / "run", "--forces", "--force-batch", 140_000, "--out", tmp_path / "pool.hdf5")
+    driftwell("evolve", *flags, "--forces", "--out", tmp_path / "alone.hdf5")
+    with h5py.File(tmp_path / "pool.hdf5") as pool, h5py.File(tmp_path / "alone.hdf5") as alone:
+        for table in "Velocities", "Acceleration":
+            first, second = (file["PartType2"][table][:][np.argsort(file["PartType2/ParticleIDs"])] for file in (pool, alone))
+            assert np.array_equal(first, second)

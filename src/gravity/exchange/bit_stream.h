@@ -171,7 +171,17 @@ class BitReader {
 };
 
 // Every message starts with what it is.
-enum class Message : uint8_t { border, summaries, targets, request, reply, audit, early_request };
+enum class Message : uint8_t {
+  border,
+  summaries,
+  targets,
+  request,
+  reply,
+  audit,
+  early_request,
+  sum_request,
+  sum_reply
+};
 
 inline BitWriter start_message(Message kind) {
   BitWriter writer;

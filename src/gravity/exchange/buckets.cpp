@@ -194,7 +194,8 @@ void Buckets::build_one(Bucket& bucket) const {
   particles.id = [&](size_t i) { return particle(i).id; };
   for (size_t i = 0; rules_.mixed && i < count; ++i) particles.softening[i] = rules_.class_of_type[particle(i).type];
   // The size of the whole run is not known yet. If that allows a direct sum, so does the size of every part.
-  particles.lost_mass.resize(rules_.sums_whole_masses && rules_.allows_direct_sum_of(domain_.size()) ? count : 0);
+  const bool may_be_summed = rules_.shares_direct_sums || rules_.allows_direct_sum_of(domain_.size());
+  particles.lost_mass.resize(rules_.sums_whole_masses && may_be_summed ? count : 0);
   for (size_t i = 0; i < particles.lost_mass.size(); ++i) {
     const Particle whole = particle(i);
     particles.lost_mass[i] = static_cast<float>(whole.mass * rules_.mass_factor[whole.type] - particles.mass[i]);

@@ -260,10 +260,12 @@ class Builder {
   }
 
   void keep_lost_masses() const {
+    const Lanes<float>* last = nullptr;  // Leaves with the same masses share it.
     for (const KdMemory::PlannedLeaf& plan : memory_.leaves) {
-      Lanes<float>& lost = *new (tree_.leaves.take<Lanes<float>>()) Lanes<float>{};
+      Lanes<float> lost{};
       for (int i = 0; i < plan.count; ++i) lost[i] = particles_.lost_mass[plan.order[i]];
-      plan.cell->lost_mass = &lost;
+      if (last == nullptr || lost != *last) last = new (tree_.leaves.take<Lanes<float>>()) Lanes<float>(lost);
+      plan.cell->lost_mass = last;
     }
   }
 

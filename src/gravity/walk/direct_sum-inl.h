@@ -14,19 +14,19 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 
 class DirectSum {
  public:
-  DirectSum(const Rules& rules, const Cell& target) : rules_(rules), target_(target) {
+  DirectSum(const Rules& rules, const std::array<Lanes<int64_t>, 3>& position, uint8_t softening)
+      : rules_(rules), softening_(softening) {
     for (int axis = 0; axis < 3; ++axis) {
-      const Lanes<int64_t> position = exact_positions(target, axis);
       for (int i = 0; i < kLanes; ++i) {
-        high_[axis][i] = high_half(position[i]);
-        low_[axis][i] = low_half(position[i]);
+        high_[axis][i] = high_half(position[axis][i]);
+        low_[axis][i] = low_half(position[axis][i]);
       }
     }
   }
 
   // `source` is a leaf. A particle's pull on itself is zero, since its distance is.
   HWY_NOINLINE void add(const Cell& source) {
-    const double size = rules_.exact_kernel_size[std::max(target_.widest, source.widest)];
+    const double size = rules_.exact_kernel_size[std::max(softening_, source.widest)];
     const std::array position{exact_positions(source, 0), exact_positions(source, 1), exact_positions(source, 2)};
     for (int j = 0; j < source.count; ++j) {
       const double mass = source.leaf->mass[j] + (source.lost_mass != nullptr ? (*source.lost_mass)[j] : 0.0);
@@ -47,7 +47,8 @@ class DirectSum {
 
   // Sets the accelerations. Returns, for each particle, about how much the rounding of the masses may have
   // changed it. Equal masses are rounded alike, so only their net pull counts.
-  Lanes<double> finish(LeafForces& result) {
+  template <class Real, size_t kRows>
+  Lanes<double> finish(std::array<Lanes<Real>, kRows>& result) {
     end_group();
     Vectors total{};
     Lanes<double> sizes = other_squares_;
@@ -60,7 +61,7 @@ class DirectSum {
       }
     }
     for (int i = 0; i < kLanes; ++i) {
-      for (int axis = 0; axis < 3; ++axis) result[axis][i] = static_cast<float>(total[axis][i] + others_[axis][i]);
+      for (int axis = 0; axis < 3; ++axis) result[axis][i] = static_cast<Real>(total[axis][i] + others_[axis][i]);
       sizes[i] = (rules_.sums_whole_masses ? kRoundingOfAWholeMass : kRoundingOfAMass) * std::sqrt(sizes[i]);
     }
     return sizes;
@@ -117,7 +118,7 @@ class DirectSum {
   }
 
   const Rules& rules_;
-  const Cell& target_;
+  uint8_t softening_;
   Vectors high_, low_;
   double last_mass_ = 0;
   Vectors group_{};

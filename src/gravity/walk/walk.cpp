@@ -47,6 +47,16 @@ HWY_INLINE void scatter(const LeafForces& forces, const Lanes<uint32_t>& slots, 
   }
 }
 
+std::array<Lanes<int64_t>, 3> positions_in(const Cell& leaf) {
+  return {exact_positions(leaf, 0), exact_positions(leaf, 1), exact_positions(leaf, 2)};
+}
+
+void add_leaves(const Cell& cell, DirectSum& sum) {
+  if (cell.mass == 0) return;
+  if (cell.is_leaf) return sum.add(cell);
+  for (const Cell& child : std::span(cell.children, 2)) add_leaves(child, sum);
+}
+
 // What a target takes over from the packet in which it was a lane.
 struct ParentState {
   Expansion expansion;
@@ -227,15 +237,20 @@ class Walker {
     if (walks_alone) [[unlikely]] {
       Job job = job_for(target, parent_state, sources);
       cost += refine(target, pulls, forces, errors);
-      bool has_doubt = false;
+      uint32_t lanes_in_doubt = 0;
       for (int i = 0; i < target.count; ++i) {
         // From version 9 on, a zero must show that it is not one of rounding.
         const bool is_suspect_zero =
             walk_.rules.keeps_remainders && errors.rounding[i] > 0 && length_at(forces, i) == 0;
-        has_doubt |= is_doubtful(i) || is_suspect_zero;
+        if (is_doubtful(i) || is_suspect_zero) lanes_in_doubt |= 1U << i;
       }
-      if (has_doubt && walk_.rules.may_sum_directly && missing_.empty()) cost += sum_directly(target, forces, errors);
+      if (lanes_in_doubt != 0 && walk_.rules.may_sum_directly && missing_.empty())
+        cost += sum_directly(target, forces, errors);
       if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {}), true});
+      if (walk_.rules.shares_direct_sums) {
+        leave_unsettled(target, lanes_in_doubt, pulls);
+        errors = {};
+      }
     }
     result_.cost += cost;
     scatter(forces, target.leaf->slot, all_forces);
@@ -247,6 +262,15 @@ class Walker {
       if (walk_.rules.is_too_soft || (walks_alone && is_doubtful(i)) ||
           (!walk_.rules.keeps_remainders && errors.is_misplaced(target, forces, i, walk_.rules.accuracy)))
         result_.doubtful.push_back(slot);
+    }
+  }
+
+  HWY_NOINLINE void leave_unsettled(const Cell& target, uint32_t lanes, float pulls) {
+    const auto [x, y, z] = positions_in(target);
+    for (int i = 0; i < target.count; ++i) {
+      const uint32_t slot = target.leaf->slot[i];
+      if ((lanes >> i & 1) != 0 && slot < walk_.forces.size())
+        result_.unsettled.push_back({{x[i], y[i], z[i]}, pulls, target.widest, slot});
     }
   }
 
@@ -440,7 +464,7 @@ class Walker {
       }
     }
     if (!missing_.empty()) return 0;
-    DirectSum sum(walk_.rules, target);
+    DirectSum sum(walk_.rules, positions_in(target), target.widest);
     for (const Cell* leaf : leaves) sum.add(*leaf);
     errors = {.rounding = sum.finish(forces)};
     return kDirectPairsCost * static_cast<double>(leaves.size());
@@ -522,6 +546,18 @@ class Walker {
 
 JobResult run_job_here(const Walk& walk, const Job& job, WalkMemory& memory) { return Walker(walk, memory).run(job); }
 
+ExactPulls pull_exactly_here(const Rules& rules, std::span<const Unsettled> particles, const Cell& bucket) {
+  std::array<Lanes<int64_t>, 3> position;
+  for (int axis = 0; axis < 3; ++axis) {
+    for (size_t i = 0; i < kLanes; ++i) position[axis][i] = particles[i < particles.size() ? i : 0].position[axis];
+  }
+  DirectSum sum(rules, position, particles[0].softening);
+  add_leaves(bucket, sum);
+  ExactPulls pulls;
+  sum.finish(pulls);
+  return pulls;
+}
+
 }  // namespace driftwell::fmm::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -529,6 +565,11 @@ HWY_AFTER_NAMESPACE();
 namespace driftwell::fmm {
 
 HWY_EXPORT(run_job_here);
+HWY_EXPORT(pull_exactly_here);
+
+ExactPulls pull_exactly(const Rules& rules, std::span<const Unsettled> particles, const Cell& bucket) {
+  return HWY_DYNAMIC_DISPATCH(pull_exactly_here)(rules, particles, bucket);
+}
 
 Job root_job(const Cell& root) { return {&root, {&root}}; }
 

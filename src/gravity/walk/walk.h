@@ -52,10 +52,19 @@ struct Refinement {
   float tolerance;
 };
 
+// A particle whose force is still in doubt after all walks, and is left to `DirectSums`.
+struct Unsettled {
+  GridVector position{};
+  float pulls = 0;        // As in a Job.
+  uint8_t softening = 0;  // Its class.
+  uint32_t slot = kNoSlot;
+};
+
 struct JobResult {
   std::vector<Job> spawned;  // A job above the buckets does one packet, and leaves a job for each lane.
   std::vector<StalledJob> stalled;
   std::vector<Refinement> refinements;
+  std::vector<Unsettled> unsettled;
   double cost = 0;                 // In about nanoseconds of one fast core, from counts.
   std::vector<uint32_t> doubtful;  // Slots: see ForcePass::doubtful_forces.
 };
@@ -108,5 +117,9 @@ struct WalkMemory {
 
 Job root_job(const Cell& root);
 JobResult run_job(const Walk& walk, const Job& job, WalkMemory& memory);
+
+// The accelerations that all particles of a bucket give to at most `kLanes` others of one class, by axis.
+using ExactPulls = std::array<Lanes<double>, 3>;
+ExactPulls pull_exactly(const Rules& rules, std::span<const Unsettled> particles, const Cell& bucket);
 
 }  // namespace driftwell::fmm

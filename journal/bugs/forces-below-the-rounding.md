@@ -1,10 +1,10 @@
-# Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)
+# Forces that cancel below the rounding missed their accuracy
 
-**Found by.** An independent tester of [the fix for forces that all but cancel](bugs/forces-that-all-but-vanish.md).
+**Found by.** An independent tester of [the fix for forces that all but cancel](forces-that-all-but-vanish.md).
 
 **How it showed.** On tracers inside an evenly spaced shell, the error was up to hundreds of times its limit. Unless the velocity grid was too coarse as well, nothing said so.
 
-**The cause.** Each pull is a float, good to about 1e-7, and a leaf's walk [may meet only so many cells](bugs/zero-force-fetches-the-run.md). A leaf that had reached either limit kept its last result in silence.
+**The cause.** Each pull is a float, good to about 1e-7, and a leaf's walk [may meet only so many cells](zero-force-fetches-the-run.md). A leaf that had reached either limit kept its last result in silence.
 
 **The fix.** Such a leaf now estimates its error, from the sizes of its terms and from the tolerance that it reached. Inside shells, that estimate was between one and three times the true error.
 
@@ -35,7 +35,7 @@ A server does so only if it has few enough particles for such a sum, so the leav
 and at an accuracy of 1e-5 from 169 times to 0.013. `test_tracers_inside_an_evenly_spaced_shell[1e-05]` was the test of this known issue.
 
 **What stays open.** A run that is too large for a direct sum misses the accuracy as before, and warns. It needs the pulls of nearly all particles one by one, so each server with such a leaf would have to hold the whole run.
-That was [a bug of its own](bugs/zero-force-fetches-the-run.md). A force can also be brought as near to zero as one likes, so no finite precision bounds its relative error.
+That was [a bug of its own](zero-force-fetches-the-run.md). A force can also be brought as near to zero as one likes, so no finite precision bounds its relative error.
 
-An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](bugs/clumps-on-the-position-grid.md), which version 9 removes.
+An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](clumps-on-the-position-grid.md), which version 9 removes.
 Runs of versions before 7 do not warn of pulls that cancel. `--forces` did not warn either, and now says how many of the forces that it writes are in doubt (`test_written_forces_have_a_warning_of_their_own`). `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 300,000 equal masses, and is expected to fail.
