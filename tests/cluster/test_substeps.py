@@ -1,5 +1,6 @@
 """Step S of a run with K substeps is step S * K of a run without, in one process and on a pool."""
 
+import json
 import re
 from pathlib import Path
 
@@ -41,7 +42,8 @@ def test_a_pool_that_loses_a_server(start_pool, driftwell, tmp_path, substeps, s
     status = pool.status()
     assert status["run"]["substeps"] == substeps
     assert status["per_day"]["time"] > 0 and status["per_day"]["bytes_written"] > 0
-    assert pool.request(target(f"steps/{steps - 1}/force-check")).status == 400
+    check = pool.request(target(f"steps/{steps - 1}/force-check"))
+    assert check.status == 200 and 0 < json.loads(check.body)["median_error"] < 1e-3
     driftwell("export", "--from", pool.dir, "--step", steps - 1, "--out", tmp_path / "exported.hdf5")
     assert evolve(driftwell, tmp_path / "exported.hdf5", 1)[-1]["digest"] == expected[steps]["digest"]
 

@@ -14,12 +14,13 @@ from support.stored_steps import alerts_of_faults, get_json, status_of
 IC = "merger:n=20000,seed=11"
 
 
-def test_a_lab_that_skews_its_forces_by_a_percent_is_named_and_the_advice_restores_the_run(tmp_path):
+@pytest.mark.parametrize("substeps", [1, 2])
+def test_a_lab_that_skews_its_forces_by_a_percent_is_named_and_the_advice_restores_the_run(substeps, tmp_path):
     with Consortium(tmp_path, ["a", "b", "c"]) as labs:
         for name in "abcd":
             labs.start(name, labs.invite(name), *(["--found"] if name == "a" else []))
         labs.wait_for_members(*"abcd")
-        labs.operate("submit", "--ic", IC, "--name", "watched", "--keep-every", 20, "--audit-share", 0)
+        labs.operate("submit", "--ic", IC, "--name", "watched", "--keep-every", 20, "--audit-share", 0, "--substeps", substeps)
         wait_until(lambda: (status_of(labs)["step"] or 0) > 40, "some kept steps")
 
         lines = tmp_path / "checks.json"
@@ -54,7 +55,7 @@ def test_a_lab_that_skews_its_forces_by_a_percent_is_named_and_the_advice_restor
         labs.operate("submit", "--branch", trusted, "--run", "watched", "--name", "mended", "--steps", trusted + 5)
         status = wait_until(lambda: (status := status_of(labs))["run"]["name"] == "mended"
                             and status["step"] == trusted + 5 and status, "the branch")
-        assert status["digest"] == evolve_digests(IC, trusted + 5)[-1]
+        assert status["digest"] == evolve_digests(IC, substeps * (trusted + 5))[-1]
         labs.operate("watch-forces", "--clear")
         assert accusations() == []
 
@@ -63,7 +64,10 @@ def test_a_lab_that_skews_its_forces_by_a_percent_is_named_and_the_advice_restor
     ("--ic", IC),
     ("--ic", "collapse:n=20000", "--accuracy", 1e-4),
     ("--ic", "plummer:n=20000,mass=1e-3", "--external", "nfw:mass=80,scale=16", "--dt", -1e-3),
-], ids=["merger", "collapse", "external"])
+    ("--ic", "plummer:n=3000", "--substeps", 20),
+    ("--ic", "galaxy:n=5000,softening=0.1,black_hole_mass=0.5", "--hole-substeps", 6),
+    ("--ic", "galaxy:n=3000,softening=0.1,black_hole_mass=0.5", "--hole-substeps", 6, "--substeps", 3),
+], ids=["merger", "collapse", "external", "substeps", "holes", "both"])
 def test_an_honest_pool_passes(flags, start_pool):
     runs = Runs(start_pool(*flags, "--servers", 4))
     runs.pool.wait_for_step(10)
@@ -72,15 +76,31 @@ def test_an_honest_pool_passes(flags, start_pool):
     assert alerts_of_faults(runs.get(None, "status")) == []
 
 
-def test_a_run_with_substeps_gets_an_alert_that_it_is_not_checked(start_pool):
-    runs = Runs(start_pool("--ic", "plummer:n=2000", "--substeps", 2))
-    runs.pool.wait_for_step(5)
-    assert runs.operate("watch-forces", "--interval", 0.1, "--checks", 2, check=False).returncode == 1
-    [alert] = runs.get(None, "status")["alerts"]
-    assert "cannot be checked" in alert and "substeps" in alert
+def test_a_wrong_step_that_names_no_lab_gets_an_alert_until_a_check_succeeds(tmp_path):
+    with Consortium(tmp_path, ["a", "b", "c"]) as labs:
+        for name in "abc":
+            labs.start(name, labs.invite(name), *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abc")
 
-    runs.operate("stop")
-    runs.operate("submit", "--ic", "plummer:n=2000", "--name", "plain")
-    wait_until(lambda: (runs.listed()["plain"]["step"] or 0) > 5, "steps without substeps")
-    runs.operate("watch-forces", "--checks", 1)
-    assert runs.get(None, "status")["alerts"] == []
+        def restart_all(**how):
+            for server in labs.servers.values():
+                server.kill()
+                server.start(**how)
+            labs.wait_for_members(*"abc")
+
+        def compute(name):
+            labs.operate("submit", "--ic", "plummer:n=2000", "--substeps", 2, "--steps", 3, "--keep-every", 1, "--audit-share", 0,
+                         "--name", name)
+            wait_until(lambda: (status := status_of(labs))["run"] and status["run"]["name"] == name and status["step"] == 3, name)
+
+        restart_all(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_SKEW_FORCES": "1.01"})
+        compute("skewed")
+        assert get_json(labs, "/v1/steps/2/force-check")["median_error"] == pytest.approx(0.01, rel=0.1)
+        assert labs.operate("watch-forces", "--interval", 0.1, "--checks", 2, check=False).returncode == 1
+        [alert] = status_of(labs)["alerts"]
+        assert "cannot be checked" in alert and "other particles" in alert
+
+        restart_all(executable=BINARY, env=os.environ)
+        compute("sound")
+        labs.operate("watch-forces", "--checks", 1)
+        assert status_of(labs)["alerts"] == []
