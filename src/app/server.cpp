@@ -301,7 +301,10 @@ class Server {
     HttpServerConfig http;
     for (const Address& address : config_.http) {
       HttpListener& listener = http.listeners.emplace_back(HttpListener{address});
-      if (config_.https(address)) listener.tls = [this] { return credentials_.https_context(); };
+      if (!config_.https(address)) continue;
+      credentials_.keep_https_certificate_in(config_.https_dir.empty() ? credentials_.own_https_folder()
+                                                                       : config_.https_dir);
+      listener.tls = [this] { return credentials_.https_context(); };
     }
     http.authenticate = std::bind_front(&Authenticator::authenticate, &authenticator_);
     http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);

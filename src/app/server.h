@@ -14,6 +14,7 @@ namespace driftwell {
 struct ServerConfig {
   std::filesystem::path dir;
   std::filesystem::path credentials_dir;
+  std::filesystem::path https_dir;  // Empty unless it shares its certificate for HTTPS.
   std::filesystem::path snapshot_dir;
   std::optional<pb::Invitation> invitation;
   std::vector<Seed> seeds;  // Besides the invitation's.

@@ -54,6 +54,10 @@ void ServerOptions::add_to(CLI::App& command) {
       ->transform(duration_in_seconds())
       ->check(CLI::Range(kShortestCertificateS, kLongestCertificateS).description(""))
       ->type_name("TIME");
+  command
+      .add_option("--https-dir", given_.https_dir,
+                  "A folder in which servers behind one URL share their HTTPS certificate")
+      ->type_name("DIR");
   add_addresses(command);
   add_limits(command);
 }

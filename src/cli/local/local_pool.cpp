@@ -53,6 +53,7 @@ LocalPool::LocalPool(const RunFolder& folder, const PoolShape& shape)
     std::vector<std::string> command = command_for(folder, member);
     if (!shape.tls) command.emplace_back("--no-tls");
     if (shape.public_host) {
+      command.insert(command.end(), {"--https-dir", folder.credentials() / "https"});
       command.insert(command.end(), {"--listen", http, "--listen", Address{*shape.public_host, public_port(i)}.text()});
     }
     servers_.push_back({member.name(), member.lab(), 0, folder.server_dir(member.name()), member.url(), command});

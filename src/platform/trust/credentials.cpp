@@ -1,7 +1,10 @@
 #include "platform/trust/credentials.h"
 
+#include <fmt/format.h>
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
+
+#include <thread>
 
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -61,6 +64,25 @@ pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::fi
   return *given;
 }
 
+std::shared_ptr<SSL_CTX> make_https_context(const std::string& chain, const std::filesystem::path& key_file) {
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  use_certificate(*context, chain, key_file);
+  return context;
+}
+
+// Servers that share a folder hold its lock for one write.
+Descriptor wait_for_lock(const std::filesystem::path& folder) {
+  for (const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);;) {
+    try {
+      return lock_folder(folder);
+    } catch (const InputError&) {
+      if (!std::filesystem::is_directory(folder) || std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 }  // namespace
 
 Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation,
@@ -87,7 +109,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
                      key_file().string(), error.what());
   }
   try {
-    identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
+    identity_ = verify_chain(invitation_.pool_certificate(), make_chain(key_));
     pool_ = pool_id(invitation_.pool_certificate());
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());
@@ -118,20 +140,68 @@ std::shared_ptr<SSL_CTX> Credentials::link_context() const {
 
 std::shared_ptr<SSL_CTX> Credentials::https_context() const {
   const std::lock_guard lock(mutex_);
-  if (https_) return https_;
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  use_certificate(*context, chain_, key_file());
-  return https_ = context;
+  if (kept_https_) return kept_https_;
+  if (!https_) https_ = make_https_context(chain_, key_file());
+  return https_;
 }
 
-std::string Credentials::make_chain() const {
-  return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key_, name_, hosts_,
+void Credentials::keep_https_certificate_in(std::filesystem::path folder) {
+  {
+    const std::lock_guard lock(https_mutex_);
+    https_folder_ = std::move(folder);
+  }
+  update_https();
+}
+
+// Null if the file is missing, is damaged or is due to be replaced.
+std::shared_ptr<SSL_CTX> Credentials::read_https(const std::filesystem::path& file, const std::string& heading) const
+    try {
+  const std::string text = read_file(file);
+  const Identity shown = verify_chain(invitation_.pool_certificate(), text);
+  const auto left = shown.expires - std::chrono::system_clock::now();
+  const bool is_in_force = shown.name == name_ ? text.ends_with(invitation_.lab_certificate())
+                                               : https_folder_ != own_https_folder() &&
+                                                     !access_->is_revoked(pb::AccessRecord::SERVER, shown.name) &&
+                                                     !access_->is_revoked(pb::AccessRecord::LAB, shown.lab);
+  if (!text.starts_with(heading) || !is_in_force || left < lifetime_ / 3.0 || left > lifetime_) return nullptr;
+  return make_https_context(text, file);
+} catch (const Error&) {
+  return nullptr;
+}
+
+void Credentials::update_https() {
+  const std::lock_guard updating(https_mutex_);
+  if (https_folder_.empty()) return;
+  // A revoked server must neither pass for another nor give the others its own certificate.
+  const bool is_revoked =
+      access_->is_revoked(pb::AccessRecord::SERVER, name_) || access_->is_revoked(pb::AccessRecord::LAB, identity_.lab);
+  std::shared_ptr<SSL_CTX> kept;
+  try {
+    if (!is_revoked) {
+      const Descriptor lock = wait_for_lock(https_folder_);
+      const std::filesystem::path file = https_folder_ / "https.pem";
+      const std::string heading = fmt::format("For {}\n", fmt::join(hosts_, " "));
+      kept = read_https(file, heading);
+      if (!kept) {
+        const std::string key = make_key(), chain = make_chain(key);
+        write_secret(file, heading + key + chain);
+        kept = make_https_context(chain, file);
+      }
+    }
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot keep the certificate for HTTPS, so browsers will ask again: {}", error.what());
+  }
+  const std::lock_guard lock(mutex_);
+  kept_https_ = std::move(kept);
+}
+
+std::string Credentials::make_chain(const std::string& key) const {
+  return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key, name_, hosts_,
                            std::chrono::system_clock::now() + lifetime_);
 }
 
 std::string Credentials::use_new_chain() {
-  std::string chain = make_chain();
+  std::string chain = make_chain(key_);
   std::shared_ptr<SSL_CTX> link = make_link_context(chain, key_file(), pool_file());
   const std::lock_guard lock(mutex_);
   link_ = std::move(link);
@@ -140,7 +210,11 @@ std::string Credentials::use_new_chain() {
   return chain;
 }
 
-void Credentials::renew() { write_secret(chain_file(), use_new_chain()); }
+void Credentials::renew() {
+  const std::string chain = use_new_chain();
+  update_https();
+  write_secret(chain_file(), chain);
+}
 
 // A damaged file does not stop the server, since the cluster configuration has the records too.
 void Credentials::load_access() {
@@ -157,6 +231,7 @@ void Credentials::save_access() {
   const std::lock_guard lock(saving_mutex_);
   const uint64_t version = access_->version();
   if (saved_access_version_ == version) return;
+  update_https();
   write_secret(access_file(), access_->save().SerializeAsString());
   saved_access_version_ = version;
 }

@@ -44,12 +44,17 @@ class Credentials {
   std::filesystem::path key_file() const { return folder_ / "server.key"; }
   std::filesystem::path chain_file() const { return folder_ / "server.pem"; }
   std::filesystem::path pool_file() const { return folder_ / "pool.pem"; }
+  std::filesystem::path own_https_folder() const { return folder_ / "https"; }
   // These lie here so that they outlive the data.
   std::filesystem::path config_version_file() const { return folder_ / "charter-edition"; }
   std::filesystem::path founded_file() const { return folder_ / "founded"; }
 
-  // These have the newest certificate.
+  // It has the newest certificate.
   std::shared_ptr<SSL_CTX> link_context() const;
+  // A browser's exception is for one certificate. So HTTPS has a key and a certificate of its own in `folder`, which
+  // serve for two thirds of their lifetime. Servers behind one URL may share it. This blocks.
+  void keep_https_certificate_in(std::filesystem::path folder);
+  // It has that certificate, or the newest if none can be kept.
   std::shared_ptr<SSL_CTX> https_context() const;
 
   // What other members have said of this server's key (references.h).
@@ -67,10 +72,12 @@ class Credentials {
  private:
   std::filesystem::path access_file() const { return access_file(folder_); }
   std::filesystem::path references_file() const { return folder_ / "references"; }
-  std::string make_chain() const;
+  std::string make_chain(const std::string& key) const;
   // It takes effect from memory, so a full disk lets no certificate expire.
   std::string use_new_chain();
   void load_access();
+  void update_https();
+  std::shared_ptr<SSL_CTX> read_https(const std::filesystem::path& file, const std::string& heading) const;
 
   std::filesystem::path folder_;
   pb::Invitation invitation_;
@@ -86,10 +93,14 @@ class Credentials {
   std::mutex saving_mutex_;
   std::optional<uint64_t> saved_access_version_;
 
+  std::mutex https_mutex_;
+  std::filesystem::path https_folder_;  // Empty without HTTPS.
+
   mutable std::mutex mutex_;
   pb::References references_;
   std::string chain_;
   std::shared_ptr<SSL_CTX> link_;
+  std::shared_ptr<SSL_CTX> kept_https_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };
 
