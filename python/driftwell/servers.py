@@ -28,7 +28,7 @@ CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
 FIRST_SILENCE_S = 15
 CATALOGUE_SILENCE_S = 240  # To hang up would throw the work away, so a server that is alive is waited for.
-POTENTIALS_SILENCE_S = 86_400  # Their cost grows as the square of the particles.
+POTENTIALS_SILENCE_S = 86_400  # They are computed in the idle time of a busy pool.
 CROWDED_S = 12  # A crowded server may let a new connection wait for 10 s.
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
@@ -240,7 +240,7 @@ class Servers:
         if "potential" in query.get("fields", "").split(","):
             silence_s = POTENTIALS_SILENCE_S
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
-        hung = set()
+        hung, untrusted = set(), set()
         while True:
             url, asked_pause_s = server or self.url, 0
             self._thread.receiving_s = 0
@@ -269,13 +269,15 @@ class Servers:
                 else:
                     self._note_hang(url, hung)
             except requests.RequestException as error:
-                why = self._explain(error, url, failures)
+                why = self._explain(error, url, untrusted)
                 if isinstance(error, requests.Timeout):
                     self._note_hang(url, hung)
             failures += 1
             deadline += 0 if once else self._thread.receiving_s  # Patience is for the time without progress.
             if time.monotonic() >= deadline:
                 url, why = last_refusal or (url, why)
+                if not self._has_answered:
+                    raise Unavailable(f"cannot reach {url} in {self.patience_s} s: {why}")
                 raise Unavailable(f"no answer in {self.patience_s} s and {failures} attempts; at {url}: {why}")
             self._move_on(url)
             if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:
@@ -306,8 +308,8 @@ class Servers:
                 self._urls[1:] = random.sample(self._urls[1:], len(self._urls) - 1)
         hung.add(url)
 
-    def _explain(self, error, url, earlier_failures):
-        """Says why an attempt failed. If no address has ever worked, that is a mistake that waiting will not mend."""
+    def _explain(self, error, url, untrusted):
+        """Says why an attempt failed. If every address has shown a refused certificate, waiting will not help."""
         if REVOKED in str(error):
             why = REVOKED + ": ask the pool's operator for the URL of another server"
         elif "CERTIFICATE_VERIFY_FAILED" in str(error):
@@ -318,7 +320,9 @@ class Servers:
             why = "it does not answer"
         else:
             why = "the connection was refused or broken"
-        if not self._has_answered and earlier_failures + 1 >= len(self._urls):
+        if REVOKED in str(error) or "CERTIFICATE_VERIFY_FAILED" in str(error):
+            untrusted.add(url)
+        if not self._has_answered and untrusted.issuperset(self._urls):
             raise Unavailable(f"cannot reach {url}: {why}") from None
         return why
 

@@ -1,6 +1,7 @@
 """The Python package against servers that misbehave on cue, and its installation."""
 
 import contextlib
+import io
 import shutil
 import socket
 import subprocess
@@ -294,7 +295,23 @@ def test_a_long_download_shows_progress(monkeypatch, capsys):
 def test_mistakes_in_connecting_are_named(arguments, message, monkeypatch):
     monkeypatch.delenv("DRIFTWELL_TOKEN", raising=False)
     with pytest.raises(driftwell.DriftwellError, match=message):
-        driftwell.connect(*arguments)
+        driftwell.connect(*arguments, patience_s=0.2)
+
+
+def test_patience_holds_before_the_first_answer():
+    def start_late():
+        time.sleep(1)
+        listener.listen()
+        with listener.accept()[0] as connection:
+            connection.recv(65536)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        threading.Thread(target=start_late, daemon=True).start()
+        answer = io.BytesIO()
+        servers.Servers([f"http://127.0.0.1:{listener.getsockname()[1]}"], "token", None, 60, False).fetch(answer, "/v1/status")
+    assert answer.read() == b"{}"
 
 
 @pytest.mark.parametrize("length, mass, velocity", [(3.085678e21, 1.989e43, 1e5), (3.085678e18, 1.989e33, 100),
