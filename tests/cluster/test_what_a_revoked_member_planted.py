@@ -73,6 +73,16 @@ def test_a_false_report_of_skipped_snapshots_can_be_withdrawn(labs):
     wait_until(lambda: "invented" not in status_of(labs)["alerts"], "the alert to go", 30)
 
 
+def test_a_model_that_had_only_step_0_is_unconfirmed_until_a_recheck(labs):
+    labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 0)
+    wait_for_step(labs, 0)
+    labs.operate("revoke", "lab", HOSTILE)
+    mark = get_json(labs, "/v1/runs/main/status")["run"]["unconfirmed"]
+    assert mark and mark["last_step"] == 0
+    labs.operate("recheck", "--run", "main")
+    wait_until(lambda: not get_json(labs, "/v1/runs/main/status")["run"]["unconfirmed"], "the mark to go")
+
+
 def test_the_steps_from_before_a_revocation_are_marked_as_unconfirmed(labs):
     def last_unconfirmed(run):
         marks = [get_json(labs, f"/v1/runs/{run}/{page}")["run"]["unconfirmed"] for page in ("status", "history")]

@@ -19,6 +19,8 @@ bool has_note_that_begins(const pb::ClusterConfig& config, const std::string& pr
   return std::any_of(config.notes().begin(), config.notes().end(), begins_so);
 }
 
+std::string line_of_step_0(RunId run) { return fmt::format("made {}\n", run); }
+
 }  // namespace
 
 void note_former_member(pb::ClusterConfig& config, const pb::Server& server) {
@@ -75,11 +77,20 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
 void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run) {
   std::string& note = (*config.mutable_notes())[kUnconfirmedNote] = "";
   for (const auto& [run, step] : newest_step_by_run) note += fmt::format("{} {}\n", run, step);
+  // Release 0.6 wrote a 0 for a run that had no step at all, and reads no further than the lines above.
+  for (const auto& [run, step] : newest_step_by_run) note += step == 0 ? line_of_step_0(run) : "";
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_findings()) continue;
     run.mutable_findings()->clear_confirmed_until();
     run.mutable_findings()->clear_step_0_is_confirmed();
   }
+}
+
+bool had_only_step_0(const pb::ClusterConfig& config, const pb::Run& run) {
+  const auto note = config.notes().find(kUnconfirmedNote);
+  return note != config.notes().end() &&
+         std::string_view(note->second).substr(0, kMaxUnconfirmedNoteBytes).find(line_of_step_0(run.id())) !=
+             std::string::npos;
 }
 
 uint64_t last_unconfirmed_step(const pb::ClusterConfig& config, const pb::Run& run) {

@@ -32,7 +32,10 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
 // before a revocation are called unconfirmed. That is all of them, since only a leader says when a member joined.
 constexpr const char* kUnconfirmedNote = "unconfirmed";
 constexpr size_t kMaxUnconfirmedNoteBytes = 32 << 10;  // A pool has at most 500 runs, with their ancestors.
+// Takes the runs that have a step.
 void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run);
+// Whether the run had committed its step 0 and no other at the last revocation.
+bool had_only_step_0(const pb::ClusterConfig& config, const pb::Run& run);
 // The run's steps from 1 to this one are unconfirmed, with those of its ancestors. 0 if there are none.
 uint64_t last_unconfirmed_step(const pb::ClusterConfig& config, const pb::Run& run);
 

@@ -34,7 +34,9 @@ StepSpan unconfirmed_steps(const pb::ClusterConfig& config, const pb::Run& run, 
     return with_step_0(of, root, {of.findings().confirmed_until() + 1, last_unconfirmed_step(config, of)});
   };
   const StepSpan own = noted(run);
-  return own.last > 0 || run.findings().step_0_is_confirmed() ? own : up_to(noted(root), 0);
+  if (own.last > 0 || run.findings().step_0_is_confirmed()) return own;
+  const bool was_made = !root.model().empty() && had_only_step_0(config, root);
+  return was_made && !root.findings().step_0_is_confirmed() ? StepSpan{0, 0} : up_to(noted(root), 0);
 }
 
 Doubts noted_doubts(const pb::ClusterConfig& config, const pb::Run& run) {

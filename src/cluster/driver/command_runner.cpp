@@ -64,7 +64,9 @@ std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Hi
   std::map<RunId, uint64_t> steps;
   for (const auto& entry : ends_of_use(config)) {
     const pb::Run* run = find_run(config, entry.first);
-    if (run) steps[run->id()] = newest_or_first(*run, history_of(histories, run->id())).value;
+    if (run == nullptr) continue;
+    const History& history = history_of(histories, run->id());
+    if (!history.empty() || run->first_step() > 0) steps[run->id()] = newest_or_first(*run, history).value;
   }
   return steps;
 }
