@@ -26,7 +26,7 @@ struct LonePass {
     limit_simd_from_environment();
   }
 
-  const fmm::Rules rules;
+  fmm::Rules rules;
   fmm::Workspace workspace;
   fmm::Pass pass;
 };
@@ -83,13 +83,14 @@ std::vector<Force> compute_forces(const Physics& physics, const Particles& parti
   return {alone.pass.forces(0).begin(), alone.pass.forces(0).end()};
 }
 
-std::vector<Force> compute_forces(const Physics& physics, const Particles& particles,
-                                  std::span<const uint32_t> chosen) {
+std::vector<Force> compute_potentials(const Physics& physics, const Particles& particles,
+                                      std::span<const uint32_t> chosen) {
   std::vector<Key> keys(chosen.size());
   std::ranges::transform(chosen, keys.begin(),
                          [&](uint32_t i) { return key_of(particles.get(i).position, particles.id[i]); });
   std::ranges::sort(keys);
   LonePass alone(physics, particles);
+  alone.rules.most_cancellation = INFINITY;
   alone.pass.walk_only_for(std::move(keys));
   finish_alone(alone.pass, particles.size());
   std::vector<Force> forces(chosen.size());

@@ -41,8 +41,10 @@ ForceUnits force_units(const Physics& physics);
 
 // The whole calculation in one process. The result is in the order of `particles`.
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles);
-// The same bits for only these particles, in the order of `chosen`. It spares most of the walk if they lie together.
-std::vector<Force> compute_forces(const Physics& physics, const Particles& particles, std::span<const uint32_t> chosen);
+// The same potentials for only these particles, in the order of `chosen`. It spares most of the walk if they lie
+// together. Potentials never cancel, so it makes no second walks, and its accelerations may miss the accuracy.
+std::vector<Force> compute_potentials(const Physics& physics, const Particles& particles,
+                                      std::span<const uint32_t> chosen);
 
 // For each physics version that this program has, a fingerprint of a small fixed force calculation. Servers that differ
 // in one must not work together.

@@ -29,7 +29,8 @@ TEST(ChosenForces, HaveTheBitsOfAWholePass) {
       chosen.push_back(i);
       expected.push_back(all[i]);
     }
-    EXPECT_TRUE(same_bits(compute_forces(menagerie_physics(), particles, chosen), expected)) << stride;
+    const std::vector<Force> found = compute_potentials(menagerie_physics(), particles, chosen);
+    EXPECT_TRUE(std::ranges::equal(found, expected, {}, &Force::potential, &Force::potential)) << stride;
   }
 }
 

@@ -6,6 +6,7 @@
 #include "proto/query.pb.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
+#include "query/answers/many_potentials.h"
 #include "query/holder/fields.h"
 #include "query/params.h"
 
@@ -179,7 +180,8 @@ class Fetcher {
     if (has(fields_, "potential")) {
       const uint64_t most = selection.ids().empty() ? kMaxInMemory : selection.ids_size();
       place_for_potentials_ =
-          room_.admit_bulk(reader_, std::min(most, reader_.commit().tally().count()) * kMemoryBytesPerPotential);
+          room_.admit_bulk(reader_, std::min(most, reader_.commit().tally().count()) * kMemoryBytesPerPotential +
+                                        reader_.map().slices_size() * SliceOutline::kMostBytes);
     }
     reader_.set_urgency(selection.ids_size() > kMaxSmallIds ? pb::QueryTask::WIDE : pb::QueryTask::SMALL);
     place_ = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
@@ -276,7 +278,9 @@ class Fetcher {
     if (waiting_.empty()) return;
     Particles targets;
     for (const Particles& part : waiting_) targets.append(part);
-    const std::vector<Force> forces = potentials_at(std::move(targets));
+    reader_.set_urgency(pb::QueryTask::BULK);
+    if (!many_potentials_) many_potentials_.emplace(reader_);
+    const std::vector<Force> forces = many_potentials_->at(targets);
     reader_.compute(forces.size(), [&] {
       std::span<const Force> rest = forces;
       for (const Particles& part : waiting_) {
@@ -318,6 +322,7 @@ class Fetcher {
   const std::shared_ptr<ResultSet> result_ = std::make_shared<ResultSet>();
   std::vector<Particles> waiting_;  // Parts of a large cutout that lack their potentials.
   uint64_t waiting_count_ = 0;
+  std::optional<ManyPotentials> many_potentials_;
   std::filesystem::path path_;
   std::optional<SnapshotWriter> writer_;  // Of an HDF5 file that is too large for memory.
 };

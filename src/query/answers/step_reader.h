@@ -20,6 +20,9 @@ namespace driftwell {
 // Names the step of every answer that is about one.
 constexpr const char* kStepHeader = "Driftwell-Step";
 
+// What the force on one particle costs, in the items of StepReader::compute.
+constexpr uint64_t kItemsPerForce = 20;
+
 class Catalogues;
 class MassModels;
 
@@ -141,6 +144,8 @@ class StepReader {
   Sums expand(const pb::Selection& selection, const pb::Expansion& expansion);
   // query/holder/fields.h says what the sums are.
   Sums field_at(Particles targets, pb::FieldAt::Method method);
+  // The same for one slice. It does not wait for the holder, but calling its result does, once.
+  std::function<Sums()> begin_field_of(SliceId slice, Particles targets, pb::FieldAt::Method method);
 
   // Calls `on_total` with the number of selected particles, which may throw, and then `on_packed` with all of them, a
   // bounded number at a time. If `pick` has a `max_per_part`, that limits what is fetched before `on_total`.
@@ -156,6 +161,7 @@ class StepReader {
   static std::vector<Particles> pick_all(std::span<StepReader> readers, const pb::Selection& selection);
 
  private:
+  static pb::QueryTask field_task(Particles targets, pb::FieldAt::Method method);
   void complete(pb::QueryTask& task);
   std::vector<pb::Part> touched_by(const pb::Selection& selection);
   void check_galaxy_exists(const pb::Selection& selection);

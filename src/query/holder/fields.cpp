@@ -7,6 +7,7 @@
 
 #include "dynamics/motion.h"
 #include "gravity/direct.h"
+#include "query/holder/slice_outline.h"
 #include "world/packed_blocks.h"
 
 namespace driftwell {
@@ -63,7 +64,7 @@ Sums tree_potential_sums(const Physics& physics, Particles slice, const Particle
   std::vector<uint32_t> chosen(targets.size());
   std::ranges::transform(targets.id, chosen.begin(), [&](uint64_t id) { return static_cast<uint32_t>(places[id]); });
   Sums sums;
-  for (const Force& force : compute_forces(physics, slice, chosen)) {
+  for (const Force& force : compute_potentials(physics, slice, chosen)) {
     const double potential = force.potential;
     sums.moments.push_back(ReproducibleSum::of({&potential, 1}));
   }
@@ -73,6 +74,7 @@ Sums tree_potential_sums(const Physics& physics, Particles slice, const Particle
 }  // namespace
 
 Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task) {
+  if (task.method() == pb::FieldAt::OUTLINE) return SliceOutline(slice).as_sums();
   constexpr uint64_t kMaxTargets = 1 << 20;  // Several times what any query asks about at once.
   const Particles targets = unpack_at_most(task.targets(), kMaxTargets);
   if (task.method() == pb::FieldAt::TREE_POTENTIAL) return tree_potential_sums(physics, std::move(slice), targets);

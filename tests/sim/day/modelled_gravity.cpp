@@ -263,7 +263,7 @@ std::vector<Force> compute_forces(const Physics&, const Particles& particles) {
   return std::vector<Force>(particles.size());
 }
 
-std::vector<Force> compute_forces(const Physics&, const Particles&, std::span<const uint32_t> chosen) {
+std::vector<Force> compute_potentials(const Physics&, const Particles&, std::span<const uint32_t> chosen) {
   return std::vector<Force>(chosen.size());
 }
 
