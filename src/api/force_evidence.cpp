@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "dynamics/black_holes.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
 #include "gravity/direct.h"
+#include "query/answers/step_reader.h"
 #include "store/wire.h"
 #include "world/packed_blocks.h"
 
@@ -162,6 +164,11 @@ Particles at_last_kick(const Physics& physics, Particles particles) {
 pb::SliceAnswer answer_slice_question(const Physics& physics, const pb::SliceQuestion& question,
                                       SliceBeforeAndAfter copy) {
   if (question.has_draw()) return draw_particles(question.draw(), copy);
+  if (question.has_black_holes()) {
+    pb::SliceAnswer answer;
+    answer.set_after(pack(sorted_by_id(black_holes_among(copy.after))));
+    return answer;
+  }
   return pull_on_probes(physics, unpack_at_most(question.probes(), kMaxProbes), std::move(copy.after));
 }
 

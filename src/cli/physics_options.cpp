@@ -74,8 +74,8 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   add_text("--softening", "E", "Plummer-equivalent length: one, or six with commas, one for each type",
            [this](const std::string& text) { choices.softening = parse_softening(text); });
   add_number("--dt", "D", "The time step; negative runs time backward", choices.dt);
-  // Off (1) by default, since only whole steps can be queried, a failure loses more work, and `watch-forces` cannot
-  // check such a run. Turn it on to write less when steps are so short that they fill the disks, as they did within a
+  // Off (1) by default, since only whole steps can be queried, a failure loses more work, and `watch-forces` must
+  // redo whole steps. Turn it on to write less when steps are so short that they fill the disks, as they did within a
   // minute on twelve 8-core machines. The journal has no measurement of the saving. See journal/substeps.md.
   command
       .add_option("--substeps", choices.substeps,
@@ -83,7 +83,7 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->type_name("K")
       ->check(whole_number(1, kMaxSubsteps))
       ->group("Physics");
-  // Off (1) by default, since `watch-forces` cannot check such a run. Turn it on, with 6, where black holes set the
+  // Off (1) by default, since `watch-forces` skips the holes' kicks. Turn it on, with 6, where black holes set the
   // time step. A run is then about 3 times as fast. See journal/hole-substeps.md.
   command
       .add_option("--hole-substeps", choices.hole_substeps,

@@ -271,6 +271,21 @@ size_t recoils_in_a_drift(const Physics& physics) {
 
 double reach_of_substeps(const Physics& physics) { return reach_of(physics); }
 
+bool gets_one_kick(const Physics& physics, const Particle& particle, const Particles& holes) {
+  const auto distance = [](const GridVector& a, const GridVector& b) {
+    const auto along = [&](int axis) { return static_cast<double>(static_cast<__int128>(a[axis]) - b[axis]); };
+    return std::hypot(along(0), along(1), along(2));
+  };
+  const double steps_per_speed = std::abs(physics.dt) * physics.grid.velocity_unit / physics.grid.position_unit;
+  for (size_t i = 0; i < holes.size(); ++i) {
+    const Particle hole = holes.get(i);
+    const double ways = steps_per_speed * (distance(particle.velocity, {}) + distance(hole.velocity, {}));
+    if (hole.id == particle.id || distance(particle.position, hole.position) <= reach_of_substeps(physics) + ways)
+      return false;
+  }
+  return true;
+}
+
 Particles black_holes_among(const Particles& particles) {
   Particles holes;
   for (size_t i = 0; i < particles.size(); ++i) {

@@ -24,6 +24,9 @@ std::string too_many_black_holes();  // The message.
 
 // In grid steps. Beyond this distance, a hole's whole pull is in a step's one kick.
 double reach_of_substeps(const Physics& physics);
+// Whether a particle stays beyond that reach for a whole step, given it and the holes at either end of the step.
+// Otherwise the change of its velocity is the sum of many kicks at different places.
+bool gets_one_kick(const Physics& physics, const Particle& particle, const Particles& holes);
 
 // Stops at one too many.
 Particles black_holes_among(const Particles& particles);

@@ -12,7 +12,7 @@ class SerialRun {
  public:
   SerialRun(const Physics& physics, Particles particles);
 
-  // In no particular order.
+  // In no particular order, but always the same one.
   const Particles& particles() const { return stepper_.particles(); }
 
   // A leapfrog step is these three in turn. They are apart so that the caller can time them. Both drifts throw

@@ -13,14 +13,11 @@
 namespace driftwell {
 namespace {
 
-// The operator's machine has other work too, so half of its memory is left alone.
 Particles download(RemotePool& pool, RunId run, Step step) {
   Particles particles;
   const auto make_room = [&](const pb::StepHeader& header) {
     const uint64_t count = header.commit().tally().count();
-    if (2 * balance::kMemoryBytesOwned * static_cast<double>(count) > static_cast<double>(available_memory_bytes())) {
-      throw InputError("{} particles do not fit in this machine's memory", count);
-    }
+    require_memory_to_compute(count);
     particles = {};
     particles.reserve(count);
   };
@@ -40,6 +37,13 @@ Digest take_step(SerialRun& run, const Physics& physics) {
 }
 
 }  // namespace
+
+// The operator's machine has other work too, so half of its memory is left alone.
+void require_memory_to_compute(uint64_t count) {
+  if (2 * balance::kMemoryBytesOwned * static_cast<double>(count) > static_cast<double>(available_memory_bytes())) {
+    throw InputError("{} particles do not fit in this machine's memory", count);
+  }
+}
 
 SecondOpinion recompute_here(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step from,
                              Step newest, std::chrono::seconds patience) try {

@@ -16,6 +16,9 @@ struct SecondOpinion {
   Step last_true;  // Of the commits that were compared.
 };
 
+// Throws InputError unless this machine can take steps with that many particles.
+void require_memory_to_compute(uint64_t count);
+
 // Computes the steps after `from`, which can be read, up to `newest`. It begins no step once `patience` has passed.
 SecondOpinion recompute_here(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step from,
                              Step newest, std::chrono::seconds patience);

@@ -47,9 +47,7 @@ Residual residual_of(const Physics& physics, const CheckedKick& kick) {
       !motion.drift(both, 0, 1, Direction::forward) && !motion.drift(both, 1, 2, Direction::backward);
 
   const Vector pull = whole_pull(kick), external = external_force(physics, both, 1).acceleration;
-  const double rounding = kRoundingInVelocityUnits * physics.grid.velocity_unit / std::abs(physics.dt);
-  Residual residual{.scale = std::max(length(pull), kShareOfPulls * kick.sum_of_pulls) +
-                             rounding / (kWrongOverAccuracy * physics.accuracy),
+  Residual residual{.scale = std::max(length(pull), kShareOfPulls * kick.sum_of_pulls) + least_judged_pull(physics),
                     .has_drifted_rightly = is_on_grid && both.get(0).position == both.get(1).position};
   for (int axis = 0; axis < 3; ++axis) {
     // False velocities may be too far apart for a signed difference.
@@ -82,14 +80,23 @@ bool KickErrors::is_suspicious() const { return wrong > 0 && 4 * wrong >= count;
 bool KickErrors::is_conclusive() const { return count >= kMinConclusiveSample && 3 * wrong >= count; }
 
 KickErrors measure_errors(const Physics& physics, std::span<const CheckedKick> kicks) {
-  KickErrors errors{.count = kicks.size()};
   std::vector<double> relative;
   for (const CheckedKick& kick : kicks) {
     const Residual residual = residual_of(physics, kick);
     const double error = length(residual.error) / residual.scale;
     relative.push_back(residual.has_drifted_rightly && !std::isnan(error) ? error : INFINITY);
-    errors.wrong += relative.back() > kWrongOverAccuracy * physics.accuracy;
   }
+  return summarize_errors(physics, std::move(relative));
+}
+
+double least_judged_pull(const Physics& physics) {
+  const double rounding = kRoundingInVelocityUnits * physics.grid.velocity_unit / std::abs(physics.dt);
+  return rounding / (kWrongOverAccuracy * physics.accuracy);
+}
+
+KickErrors summarize_errors(const Physics& physics, std::vector<double> relative) {
+  KickErrors errors{.count = relative.size()};
+  for (const double error : relative) errors.wrong += error > kWrongOverAccuracy * physics.accuracy;
   std::ranges::sort(relative);
   if (!relative.empty()) errors.median = relative[relative.size() / 2];
   return errors;

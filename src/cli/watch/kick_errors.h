@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "world/physics.h"
 
@@ -33,6 +34,9 @@ struct KickErrors {
 };
 
 KickErrors measure_errors(const Physics& physics, std::span<const CheckedKick> kicks);
+KickErrors summarize_errors(const Physics& physics, std::vector<double> relative);
+// What is added to an acceleration before an error is compared with it, since kicks are rounded.
+double least_judged_pull(const Physics& physics);
 
 // An honest server also computes wrong forces if it is sent false masses. Returns another lab whose pull, too strong or
 // too weak by some factor, would explain the errors about as well as a factor on the whole force, or better.

@@ -153,21 +153,18 @@ RemoteStep::RemoteStep(PoolServers& servers, RunStep step) : servers_(servers) {
   version_ = {step.run, step.step, {facts.epoch()}};
   epoch_before_ = {facts.epoch_before()};
   physics_ = from_wire(facts.physics());
-  if (physics_.substeps > 1 || physics_.has_hole_substeps())
-    throw Inconclusive("the run has substeps, whose kicks are not stored");
 
   std::map<SliceId, ServerId> owners;
   for (const pb::StepReport::Owner& owner : facts.owners()) owners[owner.slice()] = owner.server();
   const std::vector<Listing> listings = listings_of(reports, version_);
   const Version previous{step.run, step.step - 1, epoch_before_};
-  const HeldSlices before =
-      find_slices(servers, listings_of(reports, previous), from_wire(facts.before()), previous.step);
+  before_ = find_slices(servers, listings_of(reports, previous), from_wire(facts.before()), previous.step);
   for (const auto& [id, held] : find_slices(servers, listings, from_wire(facts.after()), step.step)) {
     if (!owners.contains(id)) throw Inconclusive("step {} has a slice that its plan did not have", step.step.value);
     Slice& slice = slices_[id] = {.owner = owners.at(id), .after = held.info.tally};
     const std::set<ServerId> holders(held.holders.begin(), held.holders.end());
     slice.holders.assign(holders.begin(), holders.end());
-    if (before.contains(id)) slice.before = before.at(id).info.tally;
+    if (before_.contains(id)) slice.before = before_.at(id).info.tally;
   }
   for (const Listing& listing : listings) {
     const auto slice = slices_.find(listing.info.slice);
@@ -206,13 +203,41 @@ std::map<SliceId, RemoteStep::Answers> RemoteStep::ask_holders(const std::map<Sl
     }
   }
   // The probes are the same for all slices. There are two for each server, so the sums grow with the pool.
-  const bool has_probes = !questions.empty() && !questions.begin()->second.has_draw();
+  const bool has_probes = !questions.empty() && questions.begin()->second.has_probes();
   const uint64_t pairs = has_probes ? most_particles * unpack(questions.begin()->second.probes()).size() : 0;
   const std::chrono::seconds time_for_sums(static_cast<int64_t>(kSecondsForAPair * static_cast<double>(pairs)));
   for (auto& [holder, given] : servers_.ask(kSliceQuestionPath, bodies, kTimeForSlices + time_for_sums)) {
     for (auto& [index, answer] : given) answers[asked[holder][index]][holder] = std::move(answer);
   }
   return answers;
+}
+
+Particles RemoteStep::fetch_step_before() {
+  Particles all;
+  for (const auto& [id, held] : before_) all.append(fetch(held.info.version, id, held.info.tally, held.holders));
+  return all;
+}
+
+Particles RemoteStep::fetch(const Version& version, SliceId slice, const Tally& expected,
+                            std::span<const ServerId> holders) {
+  pb::SliceQuestion request;
+  *request.mutable_version() = to_wire(version);
+  request.set_slice(slice);
+  request.set_wants_copy(true);
+  for (const ServerId holder : holders) {
+    if (liars_.contains(holder)) continue;
+    const auto copy =
+        servers_.ask(kSliceQuestionPath, {{holder, {request.SerializeAsString()}}}, kTimeForSlices)[holder];
+    if (copy.empty()) continue;
+    try {
+      Particles particles = unpack_at_most(parse<pb::SliceAnswer>(copy.at(0)).after(), expected.count);
+      if (tally(particles) == expected) return particles;
+    } catch (const DataError& error) {
+      spdlog::debug("{} has sent no slice: {}", servers_.describe(holder), error.what());
+    }
+    liars_.insert(holder);
+  }
+  throw Inconclusive("the holders of a slice of step {} give no sound copy", version.step.value);
 }
 
 std::optional<Bytes> RemoteStep::agreed_answer(const Answers& answers) const {

@@ -75,12 +75,17 @@ class RemoteStep {
 
   RemoteStep(PoolServers& servers, RunStep step);
 
+  Step number() const { return version_.step; }
   const Physics& physics() const { return physics_; }
   // Those that have particles.
   const std::map<SliceId, Slice>& slices() const { return slices_; }
 
   // Each question needs only its kind. Returns the true answers.
   std::map<SliceId, pb::SliceAnswer> ask(std::map<SliceId, pb::SliceQuestion> questions);
+
+  // These check what they fetch against its digest.
+  Particles fetch(SliceId slice) { return fetch(version_, slice, slices_.at(slice).after, slices_.at(slice).holders); }
+  Particles fetch_step_before();
 
   // The servers whose own copy of a slice has contradicted their answer, or the slice's digest.
   const std::set<ServerId>& liars() const { return liars_; }
@@ -89,6 +94,7 @@ class RemoteStep {
   using Answers = std::map<ServerId, Bytes>;  // By holder.
 
   std::map<SliceId, Answers> ask_holders(const std::map<SliceId, pb::SliceQuestion>& questions);
+  Particles fetch(const Version& version, SliceId slice, const Tally& expected, std::span<const ServerId> holders);
   std::optional<Bytes> agreed_answer(const Answers& answers) const;
   Bytes settle(const pb::SliceQuestion& question, const Answers& answers);
   std::optional<Bytes> answer_from_copy(const pb::SliceQuestion& question, const Bytes& copy) const;
@@ -98,6 +104,7 @@ class RemoteStep {
   Epoch epoch_before_;
   Physics physics_;
   std::map<SliceId, Slice> slices_;
+  HeldSlices before_;
   std::set<ServerId> liars_;
 };
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+
+#include "cli/watch/recomputed_step.h"
+#include "dynamics/black_holes.h"
 #include "world/packed_blocks.h"
 
 namespace driftwell {
@@ -36,6 +39,7 @@ class Checker {
   }
 
   StepCheck run() {
+    if (step_.physics().has_hole_substeps()) find_black_holes();
     StepCheck check;
     for (const auto& entry : domains_) check.undecided.insert(entry.first);
     std::vector<ServerId> suspects = screen(check);
@@ -55,6 +59,13 @@ class Checker {
     std::vector<SliceId> slices;  // Those that the step before had too,
     std::vector<double> weights;  // and their particles.
   };
+
+  void find_black_holes() {
+    std::map<SliceId, pb::SliceQuestion> questions;
+    for (const auto& entry : step_.slices()) questions[entry.first].set_black_holes(true);
+    for (const auto& [slice, answer] : step_.ask(std::move(questions)))
+      holes_.append(unpack_at_most(answer.after(), kMaxBlackHoles));
+  }
 
   // Loading a slice costs more than a few direct sums, so each server's first sample comes from just one.
   std::vector<ServerId> screen(StepCheck& check) {
@@ -112,7 +123,9 @@ class Checker {
       const Particles before = unpack_at_most(answer.before(), draws.at(slice));
       const Particles after = unpack_at_most(answer.after(), draws.at(slice));
       if (before.id != after.id) throw Inconclusive("two labs have given the same senseless answer");
-      for (size_t i = 0; i < after.size(); ++i) kicks.push_back({before.get(i), after.get(i)});
+      for (size_t i = 0; i < after.size(); ++i) {
+        if (gets_one_kick(step_.physics(), before.get(i), holes_)) kicks.push_back({before.get(i), after.get(i)});
+      }
       owners.resize(kicks.size(), step_.slices().at(slice).owner);
     }
     if (!kicks.empty()) add_pulls(kicks);
@@ -146,11 +159,13 @@ class Checker {
   RemoteStep& step_;
   std::mt19937_64& random_;
   std::map<ServerId, Domain> domains_;
+  Particles holes_;  // Those that take substeps.
 };
 
 }  // namespace
 
 StepCheck check_step(const PoolServers& servers, RemoteStep& step, std::mt19937_64& random) {
+  if (step.physics().substeps > 1) return check_by_recomputing(servers, step);
   return Checker(servers, step, random).run();
 }
 

@@ -34,6 +34,7 @@ class Room {
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
   DiskQuota* disk_quota() const { return disk_quota_; }  // May be null.
+  uint64_t memory_bytes() const { return memory_bytes_; }
 
   // Each waits for the query's turn, or throws a 429. Keep the ticket while the server works on the query, but never
   // while its client reads. The wide and bulk ones also set the reader's urgency.

@@ -1,12 +1,14 @@
 // Answers that follow the same particles through several steps: their tracks, and the check of the forces on them.
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
+#include "balance/params.h"
 #include "cluster/catalog/replays.h"
 #include "dynamics/black_holes.h"
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
-#include "dynamics/neighbours.h"
+#include "dynamics/serial_run.h"
 #include "query/answers/answers.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/samples.h"
@@ -121,26 +123,65 @@ StepReader successor_of(const StepReader& reader) try {
                   error.what());
 }
 
-// Leaves out the black holes, and all that can come within the reach of their substeps before the next step. The change
-// of such a velocity is the sum of many kicks at different places.
 Particles with_one_kick(const Physics& physics, const Particles& particles, const Particles& holes) {
-  const Grid& grid = physics.grid;
-  const auto way_of = [&](const Particles& of, size_t i) {
-    return std::abs(physics.dt) * std::hypot(grid.velocity(of.velocity[0][i]), grid.velocity(of.velocity[1][i]),
-                                             grid.velocity(of.velocity[2][i]));
-  };
-  const double reach = reach_of_substeps(physics) * grid.position_unit;
   Particles far;
   for (size_t i = 0; i < particles.size(); ++i) {
-    bool is_far = true;
-    for (size_t hole = 0; hole < holes.size(); ++hole) {
-      const double distance =
-          std::sqrt(squared_distance(position_of(grid, particles, i), position_of(grid, holes, hole)));
-      is_far = is_far && distance > reach + way_of(particles, i) + way_of(holes, hole);
-    }
-    if (is_far) far.push_back(particles.get(i));
+    if (gets_one_kick(physics, particles.get(i), holes)) far.push_back(particles.get(i));
   }
   return far;
+}
+
+// No kick can be read from two steps that are several leapfrog steps apart, so this server takes those steps again.
+// Returns `stored`, which is sorted by ID, as it was after the first of them. Whatever the stored velocities differ by
+// at the end is shared evenly among the kicks, so that a server which has computed wrongly still shows.
+Particles after_first_substep(StepReader& reader, const Physics& physics, const Particles& stored) {
+  Particles all;
+  reader.pick(
+      {}, {}, [&](uint64_t total) { all.reserve(total); },
+      [&](std::span<const Bytes> batch) {
+        for (const Bytes& packed : batch) all.append(unpack(packed));
+      });
+  const uint64_t items = kItemsPerForce * all.size();
+  std::optional<SerialRun> run;
+  reader.compute(items, [&] { run.emplace(physics, std::move(all)); });
+  const auto chosen = [&] {
+    Particles found;
+    for (size_t i = 0; i < run->particles().size(); ++i) {
+      if (std::ranges::binary_search(stored.id, run->particles().id[i])) found.push_back(run->particles().get(i));
+    }
+    if (found.size() != stored.size()) throw VersionChanged();
+    return sorted_by_id(found);
+  };
+  Particles first, last;
+  for (uint32_t substep = 0; substep < physics.substeps; ++substep) {
+    reader.compute(items, [&] {
+      run->drift();
+      run->compute_forces();
+      run->kick_and_drift();
+      if (substep == 0) first = chosen();
+      if (substep + 1 == physics.substeps) last = chosen();
+    });
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    for (size_t i = 0; i < stored.size(); ++i) {
+      const __int128 excess = static_cast<__int128>(stored.velocity[axis][i]) - last.velocity[axis][i];
+      first.velocity[axis][i] = static_cast<int64_t>(first.velocity[axis][i] + excess / physics.substeps);
+    }
+  }
+  return first;
+}
+
+// The memory that a check takes if the step must be computed again. Throws a 413.
+uint64_t bytes_to_recompute(const StepReader& reader, const Room& room) {
+  const auto each = static_cast<uint64_t>(balance::kMemoryBytesOwned);
+  const uint64_t count = reader.commit().tally().count();
+  if (count > room.memory_bytes() / each) {
+    throw HttpError(413,
+                    "a step with substeps is checked by computing it again, and this server's queries have memory for "
+                    "{} particles; use `driftwell watch-forces`, or check a branch with --substeps 1",
+                    room.memory_bytes() / each);
+  }
+  return count * each;
 }
 
 std::vector<Array> compare_forces(const Physics& physics, const Particles& before, const Particles& after,
@@ -283,11 +324,11 @@ Answerer ask_force_check(Parameters& parameters) {
   const auto count = parameters.whole("count", 1, kMaxProbes);
   if (static_cast<size_t>(selection.ids_size()) > kMaxProbes) throw HttpError(413, "give at most {} IDs", kMaxProbes);
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    if (reader.physics().substeps > 1) {
-      throw HttpError(400,
-                      "the forces are read from two steps that are one leapfrog step apart, but this run has substeps");
-    }
-    const Admission::Ticket ticket = room.admit_bulk(reader);
+    // A branch's first step has the branch's physics, and the step before has its parent's.
+    const PoolView view = reader.pool().view();
+    const Physics physics = from_wire(run_with_step(*view.config, view.run(), reader.step() + 1).physics());
+    const Admission::Ticket ticket =
+        room.admit_bulk(reader, physics.substeps > 1 ? bytes_to_recompute(reader, room) : 0);
     // This comes first, since the next step may have to be recomputed.
     reader.pool().commands.pin_briefly(reader.key(), kDirectSumPin, reader.asker().user);
     StepReader next = successor_of(reader);
@@ -295,25 +336,29 @@ Answerer ask_force_check(Parameters& parameters) {
       throw HttpError(400, "the next step is on another grid, so the forces of step {} cannot be read from it",
                       reader.step().value);
     }
+    const auto pulls_of = [](const Physics& of) { return std::tie(of.dt, of.G, of.kernel, of.softening); };
+    if (pulls_of(physics) != pulls_of(reader.physics())) {
+      throw HttpError(400, "the next step has other physics, so the forces of step {} cannot be read from it",
+                      reader.step().value);
+    }
     const auto urgency = reader.asker().holds_key ? pb::QueryTask::UNMETERED : pb::QueryTask::BULK;
     reader.set_urgency(urgency);
     next.set_urgency(urgency);
     Particles before = draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMaxProbes));
     if (before.empty()) throw HttpError(400, "no particle is selected");
-    if (reader.physics().has_hole_substeps()) {
+    if (physics.has_hole_substeps()) {
       pb::Selection holes;
       holes.set_types(1U << kBlackHoleType);
-      before = with_one_kick(reader.physics(), before, reader.pick_all(holes));
+      before = with_one_kick(physics, before, reader.pick_all(holes));
       if (before.empty())
         throw HttpError(
             400, "these particles take the black holes' substeps, so no single force can be read from their steps");
     }
     const Particles after = next.pick_all(by_ids(before));
     if (after.id != before.id) throw VersionChanged();
-    return table_response(
-        reader,
-        compare_forces(reader.physics(), before, after, reader.field_at(before, pb::FieldAt::DIRECT_AT_MID_STEP)),
-        format);
+    const Sums exact = reader.field_at(before, pb::FieldAt::DIRECT_AT_MID_STEP);
+    const Particles kicked = physics.substeps > 1 ? after_first_substep(reader, physics, after) : after;
+    return table_response(reader, compare_forces(physics, before, kicked, exact), format);
   };
 }
 
