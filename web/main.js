@@ -31,8 +31,9 @@ function askForToken(complaint) {
   return new Promise((resolve) => door.addEventListener('close', resolve, {once: true}));
 }
 
-// The steps at which the run and its ancestors have left their parents.
-const branchingsOf = (run) => (run?.parent ? [run.parent.step, ...branchingsOf(runs.find(({id}) => id === run.parent.id))] : []);
+// The steps at which the run and its ancestors have left their parents. A server of release 0.6 does not list them.
+const branchingsOf = (run) => run?.branch_steps ??
+  (run?.parent ? [run.parent.step, ...branchingsOf(runs.find(({id}) => id === run.parent.id))] : []);
 
 // `what` names the run and the step for which the commits were fetched.
 function plot(fetched, what) {

@@ -1,9 +1,11 @@
 // `driftwell query`: one request to a pool's HTTP API, with its answer written to a file or to stdout.
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
+#include <iterator>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -181,12 +183,30 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
   }
 }
 
+// A server takes the numbers three at a time, whatever their lines.
+void check_columns_of_points(const fs::path& file, std::string text) {
+  std::ranges::replace_if(
+      text, [](char c) { return c == ',' || c == '[' || c == ']'; }, ' ');
+  std::istringstream lines(text);
+  std::vector<ptrdiff_t> columns;
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    if (const ptrdiff_t count = std::distance(std::istream_iterator<std::string>(words), {})) columns.push_back(count);
+  }
+  const bool is_plain_list = columns.size() <= 1 || std::ranges::max(columns) == 1;
+  for (const ptrdiff_t count : columns) {
+    if (count != 3 && !is_plain_list)
+      throw InputError("{} has a line of {} numbers: give x, y and z on each", file.string(), count);
+  }
+}
+
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.list_file.empty()) ids << std::ifstream(options.list_file).rdbuf();
   // A server takes an empty list for none, and would select every particle.
   if (!options.list_file.empty() && ids.view().empty())
     throw InputError("{} lists nothing", options.list_file.string());
+  if (options.kind == "field") check_columns_of_points(options.list_file, ids.str());
   Settled settled{.run = RunRoutes(options.run)};
   const bool post = options.kind == "pin" || options.kind == "replay" || !options.list_file.empty();
   const char* const method = post ? "POST" : "GET";

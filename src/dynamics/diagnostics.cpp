@@ -84,6 +84,8 @@ uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64
   return count;
 }
 
+constexpr uint32_t kFirstVersionThatSeesCores = 11;
+
 // Adds to each particle's term of the potential energy, and returns the greatest sharpness of the external field.
 double add_external_terms(const Physics& physics, const Particles& particles, size_t begin, size_t end,
                           std::span<double> potential_terms) {
@@ -93,14 +95,22 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
   // The sum is halved at the end, since it meets each pair of particles twice. It meets this energy only once.
   const double energy_weight = 2 / physics.grid.mass_scale / units.potential;
   const double sharpness_unit = physics.grid.position_unit / units.acceleration;
-  double sharpest = 0;
-  for (size_t i = 0; i < end - begin; ++i) {
+  for (size_t i = 0; i < end - begin; ++i)
     potential_terms[i] += particles.mass[begin + i] * energy_weight * field.potential[i];
-    const auto squared = [i](const auto& v) { return v[0][i] * v[0][i] + v[1][i] * v[1][i] + v[2][i] * v[2][i]; };
-    const double softening = physics.softening[particles.type[begin + i]];
-    const double length_squared = std::max(
-        softening * softening, kExternalLengthOverRadius * kExternalLengthOverRadius * squared(field.position));
-    if (length_squared > 0) sharpest = std::max(sharpest, squared(field.acceleration) / length_squared);
+  double sharpest = 0;
+  const auto judge = [&](const ExternalField& part, double core) {
+    for (size_t i = 0; i < end - begin; ++i) {
+      const auto squared = [i](const auto& v) { return v[0][i] * v[0][i] + v[1][i] * v[1][i] + v[2][i] * v[2][i]; };
+      const double least = std::min(core, physics.softening[particles.type[begin + i]]);
+      const double length_squared =
+          std::max(least * least, kExternalLengthOverRadius * kExternalLengthOverRadius * squared(part.position));
+      if (length_squared > 0) sharpest = std::max(sharpest, squared(part.acceleration) / length_squared);
+    }
+  };
+  judge(field, INFINITY);
+  for (const ExternalPotential& term : physics.external.terms()) {
+    if (physics.version >= kFirstVersionThatSeesCores && core_of(term) < std::ranges::max(physics.softening))
+      judge(ExternalField(with_only(physics, term), particles, begin, end), core_of(term));
   }
   return sharpest * sharpness_unit * sharpness_unit;
 }

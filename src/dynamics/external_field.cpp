@@ -172,6 +172,16 @@ ExternalField::ExternalField(const Physics& physics, const Particles& particles,
   });
 }
 
+double core_of(const ExternalPotential& term) {
+  return term.parameters[term.kind == ExternalPotential::Kind::miyamoto_nagai ? 2 : 1];
+}
+
+Physics with_only(Physics physics, const ExternalPotential& term) {
+  physics.external = {};
+  physics.external.add(term);
+  return physics;
+}
+
 double external_fall_speed(const Physics& physics, double closest) {
   double speed_squared = 0;
   for_each_term(physics, [&]<class Term>(const Term& term) {

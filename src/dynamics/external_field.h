@@ -22,6 +22,10 @@ struct ExternalForce {
 ExternalForce external_force(const Physics& physics, const Vector& position);
 ExternalForce external_force(const Physics& physics, const Particles& particles, size_t index);
 
+// The potentials are not softened. One whose own core is smaller than a particle's softening is judged by that core.
+double core_of(const ExternalPotential& term);
+Physics with_only(Physics physics, const ExternalPotential& term);
+
 // The same values for the particles in [begin, end), which must be at most kMaxParticles long. Element 0 of each array
 // belongs to particle `begin`.
 struct ExternalField {

@@ -13,10 +13,16 @@ namespace {
 constexpr double kRadialStep = 0.98;
 constexpr double kInnermost = 1e-9;
 constexpr double kEscapeOverStart = 1e6;  // A body that can get this many times as far away is not bound.
+// About one particle in a hundred has under this share of the usual angular momentum.
+constexpr double kRadialOrbit = 0.1;
 
 double length(const Vector& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[2] * v[2]); }
 
 Vector scaled(const Vector& v, double factor) { return {factor * v[0], factor * v[1], factor * v[2]}; }
+
+Vector cross(const Vector& a, const Vector& b) {
+  return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+}
 
 // As if the potential were everywhere what it is along the line to the body's start.
 double closest_approach(const Physics& physics, const ExtendedBody& body) {
@@ -25,23 +31,33 @@ double closest_approach(const Physics& physics, const ExtendedBody& body) {
   const auto potential_at = [&](double share) { return external_force(physics, scaled(x, share)).potential; };
   const double energy = speed * speed / 2 + potential_at(1);
   if (start == 0 || energy > potential_at(kEscapeOverStart)) return start;
-  const double across =
-      length({x[1] * v[2] - x[2] * v[1], x[2] * v[0] - x[0] * v[2], x[0] * v[1] - x[1] * v[0]}) / start;
+  const double across = length(cross(x, v)) / start;
   double share = kRadialStep;
   while (share > kInnermost && across * across / (2 * share * share) + potential_at(share) <= energy)
     share *= kRadialStep;
   return share * start;
 }
 
-}  // namespace
+// How near the centre the body's most radial orbits come, in its own field and that of the potentials.
+double deepest_plunge(const Physics& physics, const ExtendedBody& body) {
+  const double size = body.half_mass_radius;
+  const double start = std::max(size, closest_approach(physics, body));
+  const double spin =
+      kRadialOrbit * (length(cross(body.centre, body.motion)) + std::sqrt(physics.G * body.mass / 2 * size));
+  const auto energy_at = [&](double radius) {
+    return spin * spin / (2 * radius * radius) + external_force(physics, {radius, 0, 0}).potential -
+           physics.G * body.mass / std::sqrt(radius * radius + size * size);
+  };
+  double radius = start * kRadialStep;
+  while (radius > kInnermost * start && energy_at(radius) <= energy_at(start)) radius *= kRadialStep;
+  return radius;
+}
 
-double external_time_step(const Physics& physics, const ExtendedBody& body) {
+double least_step_between(const Physics& physics, double innermost, double outermost, double least_length) {
   double step = INFINITY;
-  if (physics.external.empty()) return step;
-  const double outermost = length(body.centre) + body.radius;
-  const double innermost = std::max(closest_approach(physics, body) - body.radius, kInnermost * outermost);
+  innermost = std::max(innermost, kInnermost * outermost);
   for (double radius = outermost; radius > kRadialStep * innermost; radius *= kRadialStep) {
-    const double smooth = std::max(physics.softening[body.type], kExternalLengthOverRadius * radius);
+    const double smooth = std::max(least_length, kExternalLengthOverRadius * radius);
     for (int axis = 0; axis < 3; ++axis) {
       Vector place{};
       place[axis] = radius;
@@ -49,6 +65,27 @@ double external_time_step(const Physics& physics, const ExtendedBody& body) {
     }
   }
   return step;
+}
+
+}  // namespace
+
+// The force in a sharp core has no useful bound, so such a term counts only as far in as particles are likely to get.
+double external_time_step(const Physics& physics, const ExtendedBody& body) {
+  if (physics.external.empty()) return INFINITY;
+  const double softening = physics.softening[body.type];
+  const double outermost = length(body.centre) + body.radius, innermost = closest_approach(physics, body) - body.radius;
+  const double reached = std::max(innermost, deepest_plunge(physics, body));
+  double step = least_step_between(physics, reached, outermost, softening);
+  Physics smooth = physics;
+  smooth.external = {};
+  for (const ExternalPotential& term : physics.external.terms()) {
+    if (core_of(term) < softening) {
+      step = std::min(step, least_step_between(with_only(physics, term), reached, outermost, core_of(term)));
+    } else {
+      smooth.external.add(term);
+    }
+  }
+  return std::min(step, least_step_between(smooth, innermost, outermost, softening));
 }
 
 }  // namespace driftwell

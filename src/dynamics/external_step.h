@@ -11,6 +11,8 @@ struct ExtendedBody {
   Vector motion{};
   double radius = 0;  // Nearly all of its particles are within this.
   uint8_t type = 0;
+  double half_mass_radius = 0;
+  double mass = 0;
 };
 
 // The advised step where the body comes nearest to the potentials' centre. Infinite if there are no potentials.

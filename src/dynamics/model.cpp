@@ -183,7 +183,8 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     numbered += part.count;
     smallest_softening_ = std::min(smallest_softening_, recipe.softening_of(part.type));
     softening_of_whole_[part.type] = recipe.softening_of(part.type);
-    bodies_.push_back({part.placement.centre, part.placement.motion, part.profile.radius_at(kShareInABody), part.type});
+    bodies_.push_back({part.placement.centre, part.placement.motion, part.profile.radius_at(kShareInABody), part.type,
+                       part.profile.radius_at(0.5), part.profile.mass});
     if (part.is_left_out) continue;
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;

@@ -54,6 +54,14 @@ Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
           {"digest", from_wire(run.has_parent_tally() ? run.parent_tally() : run.initial()).state.hex()}};
 }
 
+std::vector<uint64_t> branch_steps(const pb::ClusterConfig& config, const pb::Run& run) {
+  std::vector<uint64_t> steps;
+  for (const pb::Run* one : lineage_of(config, run)) {
+    if (!one->parent_name().empty()) steps.push_back(one->first_step());
+  }
+  return steps;
+}
+
 // `alone` has no other doubt than that about these steps.
 Json doubt_json(StepSpan steps, const Doubts& alone) {
   if (steps.empty()) return nullptr;
@@ -162,6 +170,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
                {"false_energies", doubt_json(doubts.false_energies, {.false_energies = doubts.false_energies})},
                {"wrong", wrong_json(doubts.first_wrong)},
                {"parent", parent_json(config, run)},
+               {"branch_steps", branch_steps(config, run)},
                {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
                {"first_step", run.first_step()},
                {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},

@@ -43,6 +43,20 @@ def test_a_default_step_allows_for_external_potentials(ic, external, end, evolve
     assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.01)
 
 
+def test_a_core_smaller_than_the_softening_sets_the_default_and_the_advised_step(evolve):
+    ic, *core = "plummer:n=30,radius=1", "--softening", 0.5, "--external", "plummer:mass=100,scale=0.01"
+    result = evolve(ic, 5000, *core)
+    assert 0.3 < result.lines[1]["time"] / least_advised(result) < 1.5
+    assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.01)
+
+
+def test_a_small_point_mass_that_no_particle_nears_leaves_the_default_step(evolve):
+    satellite = "galaxy:n=500,softening=0.3,halo_mass=1,halo_scale=8,disc_mass=0,bulge_mass=0,x=30,vy=160"
+    alone = evolve(satellite, 1, *HOST).lines[1]["time"]
+    with_hole = evolve(satellite, 1, *HOST, "--external", "plummer:mass=4e-4,scale=1e-6").lines[1]["time"]
+    assert with_hole == pytest.approx(alone, rel=0.1)
+
+
 def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve):
     own = evolve(DWARF, 1).lines[1]["time"]
     assert evolve(DWARF + ",x=300,vy=120", 1, *HOST).lines[1]["time"] == own

@@ -191,3 +191,17 @@ def test_a_branch_that_waits_for_its_turn_has_its_parents_steps(start_pool):
     runs.wait_for("branch")
     assert runs.get("branch", "tracks?ids=5")["steps"] == [0, 10, 20, 22]
     assert len(runs.digests("branch")) == 23
+
+
+def test_a_branch_of_a_branch_can_drop_hole_substeps_and_remembers_a_deleted_parent(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        def submit(name, last, *flags):
+            labs.operate("submit", "--name", name, "--steps", last, "--keep-every", 1, *flags)
+            return wait_for_step(labs, last, name)
+
+        submit("a", 3, "--ic", "galaxy:n=500,black_hole_mass=0.5", "--dt", 1e-5)
+        submit("b", 5, "--run", "a", "--branch", 2, "--hole-substeps", 6, "--hole-recoil", "once")
+        submit("plain", 2, "--run", "b", "--branch", 1, "--hole-substeps", 1)
+        submit("c", 6, "--run", "b", "--branch", 4)
+        labs.operate("delete", "b")
+        assert wait_for_step(labs, 6, "c")["run"]["branch_steps"] == [2, 4]

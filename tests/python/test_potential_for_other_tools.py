@@ -53,6 +53,9 @@ def test_the_field_is_a_direct_sum(pool, step, world, tmp_path):
     np.savetxt(tmp_path / "points", points)
     printed = program.driftwell("query", "--from", pool.dir, "field", "--points", tmp_path / "points").stdout
     assert json.loads(printed)["acceleration"] == found.acceleration.tolist()
+    np.savetxt(tmp_path / "numbered", np.ones((6, 4)))
+    refused = program.driftwell("query", "--from", pool.dir, "field", "--points", tmp_path / "numbered", check=False)
+    assert refused.returncode == 2 and "a line of 4 numbers" in refused.stderr
     with pytest.raises(driftwell.DriftwellError, match="at most"):
         step.field(np.zeros((10_001, 3)))
 

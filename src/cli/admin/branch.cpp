@@ -59,7 +59,8 @@ PhysicsChoices with_physics_of(const pb::Run& parent, const pb::Run& source, Phy
   inherit(choices.softening, own.softening, older.softening);
   inherit(choices.substeps, own.substeps, older.substeps);
   inherit(choices.hole_substeps, own.hole_substeps, older.hole_substeps);
-  inherit(choices.hole_recoil, own.hole_recoil, older.hole_recoil);
+  if (choices.hole_substeps.value_or(own.hole_substeps) > 1)
+    inherit(choices.hole_recoil, own.hole_recoil, older.hole_recoil);
   inherit(choices.G, own.G, older.G);
   inherit(choices.kernel, own.kernel, older.kernel);
   inherit(choices.accuracy, own.accuracy, older.accuracy);
