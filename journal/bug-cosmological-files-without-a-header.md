@@ -16,4 +16,7 @@
 - A cutout that was also moved to the origin. Its file is, byte for byte, that of an isolated system which contracts slowly at the time 1. Two galaxies that approach at 50 km/s from 300 kpc contract at 2.4 times the Hubble rate, so such inputs are ordinary.
 - A halo of 100 particles. The fitted rate has an error of about 10 H/√N, which is then the whole signal, and isolated galaxies have the same leftover header. A line says what was assumed.
 
+P379 promises that an isolated galaxy with a leftover cosmology needs no flag. `tests/cli/test_files_with_two_meanings.py` writes a pair for each case, and checks that no byte differs:
+two haloes at rest 300 kpc apart, with their peculiar velocities, and two isolated galaxies that approach at 21 km/s.
+
 **The test.** `tests/known_issues/test_files_that_are_misjudged.py`.

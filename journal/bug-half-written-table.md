@@ -32,6 +32,8 @@ We looked at these again after release 0.6. Each has the very tables of an input
 | One row short | A system with a massless probe at rest at the origin |
 | Between the velocities of two types | A cold component within a warm one |
 
+The manual of release 0.6 names all three as needing no flag (P378). `tests/cli/test_files_with_two_meanings.py` writes each pair, and the pair below, and checks that no byte differs.
+
 **What stays open.** We expected the first test of this bug to pass now, and it did not. It deletes `Masses` before it declares the table again, and HDF5
 gives the new table the old one's bytes. So its unwritten rows were never zeros, but the old masses of 0.25. That file equals, byte for byte, a whole one
 with two masses, which is an ordinary input. We compared such a pair, in HDF5's earliest and latest file formats, and no byte differs. So no reader can detect it. `tests/known_issues/test_half_written_table.py` keeps the case.

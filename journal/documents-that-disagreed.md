@@ -34,8 +34,8 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B23 | A plain invitation is valid for other labs' hosts, against P161 and `invite --help` | **Open,** as [a known issue](bug-lab-poses-as-any-host.md) |
 | B24 | Snapshots could not be fetched from a closed lab | [Fixed in the code](bugs/closed-labs-kept-their-snapshots.md) |
 | B25 | P160 says that an old CPU never slows the run, but it gets work if the run needs it | **Open.** Without that server such a run would wait, so only the words could change |
-| B26 | P155 has no exception, but `merger` and physics versions before 10 never pause | **Open.** Such runs go on, with a mark |
-| B27 | P51 gives `fields=potential` and `expansion` the run's accuracy | [Fixed in the code](bugs/many-potentials-ignored-the-accuracy.md) for the first. **Open** for `expansion`, a truncated series with no softening, of which only P308 can hold |
+| B26 | P155 has no exception, but `merger` and physics versions before 10 never pause | **Open.** Such runs go on, with a mark. The benchmark must keep its step and reach its end, and an old version is asked for to repeat an old run, so a pause would break both |
+| B27 | P51 gives `fields=potential` and `expansion` the run's accuracy | [Fixed in the code](bugs/many-potentials-ignored-the-accuracy.md) for the first. **Open** for `expansion`, a truncated series with no softening, of which only P308 can hold: that fixes every coefficient, so no change of the code can meet P51 too |
 | B28 | The list of queries that use samples lacked `groups` | Settled. It has them |
 | B29 | The docstring of `tracks` said "newest" for the latest step | Settled. It agrees with P53 |
 | B30 | One guide allowed a server's folder to be restored, and another forbade it | Settled. The second now says that no backup is needed |
@@ -55,6 +55,6 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | C6 | A submitter's run that keeps steps or snapshots needs an end | Settled. The guide says so |
 | C7 | `silent_servers` is a number, and was said to name the servers | The manual now says that it counts them. Clients of 0.6 read it as a number, so it stays one. The names that P371 suggests are **open** |
 | C8 | A paused run's series says `computing`, where P272 promises `blocked` | Fixed in the code. New clients wait out a pause, but those of 0.6 now give up on it, as the changelog says |
-| C9 | Python raises `Unavailable` before `patience_s` if no address has ever answered | **Open,** against P106 and P429 |
+| C9 | Python raises `Unavailable` before `patience_s` if no address has ever answered | [Fixed in the code](bugs/python-gave-up-before-its-patience.md) |
 | C10 | P37 says that there is never a 500, and the table lacked 505 | The table has 505. P37 stays: the code answers 500 to an unexpected exception, and any request that causes one is a bug |
 | C11 | All tokens together have a limit on the steps that queries keep alive | Settled. The table of limits has it |

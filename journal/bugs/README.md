@@ -89,6 +89,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](invented-pins-and-reports.md)
 - [Invented slices made a step unreadable for good](invented-slices-hide-a-step.md)
 - [The pool went on committing forces that it knew to be wrong](known-wrong-forces-go-on.md)
+- [A model that had only its step 0 at a revocation got no mark](lone-step-0-had-no-mark.md)
 - [A member could delete a run with a replacement](member-deletes-a-run.md)
 - [Mending a paused run dropped true steps whose commits had been thinned out](mending-drops-thinned-true-steps.md)
 - [An honest server stayed on probation after an attack](probation-never-ends.md)
@@ -485,6 +486,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
 - [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)
 - [`revoke token` said that a token did not exist, and left it in force](revocation-refused-by-an-old-view.md)
+- [A browser's exception for a server's certificate lapsed](browser-exceptions-lapse.md)
+- [Python gave up at once if no server had answered yet](python-gave-up-before-its-patience.md)
 - [A revoked server got tokens again under a new name](revoked-server-renames-itself.md)
 - [A revoked server could enrol again under another name](revoked-server-returns-by-its-invitation.md)
 - [A server that was cut off went on serving a revoked token](revoked-token-on-a-cut-off-server.md)
@@ -541,6 +544,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
+- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
 - [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
@@ -555,6 +559,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
 - [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
 - [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
+- [The cost of many potentials grew as the square of their number](many-potentials-are-slow.md)
+- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
 - [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
@@ -597,6 +603,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server of a small, fast run took seconds to restart](slow-restart-of-a-small-run.md)
 - [A step in doubt was exported and served with no mark](step-in-doubt-had-no-mark.md)
 - [A branch with other units gave its parent's steps wrong physical values](units-of-a-branchs-shared-steps.md)
+- [A branch from an inherited step could not turn off hole substeps](inherited-recoil-refused-a-branch.md)
+- [The page's energy error counted a change of physics once a parent was deleted](energy-error-after-a-deleted-parent.md)
 - [A copy with an unreadable sector counted as sound](unreadable-sector.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](waiting-branch-refuses-its-past.md)

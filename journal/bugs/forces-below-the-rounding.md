@@ -34,8 +34,17 @@ Opening such a file costs one more force calculation: 0.2 s of CPU time for 250,
 A server does so only if it has few enough particles for such a sum, so the leaves of a large run cost one more bit on the wire, and nothing else. In the shell of the fourth row, the median error fell from 1.6 times its limit to 0.06,
 and at an accuracy of 1e-5 from 169 times to 0.013. `test_tracers_inside_an_evenly_spaced_shell[1e-05]` was the test of this known issue.
 
-**What stays open.** A run that is too large for a direct sum misses the accuracy as before, and warns. It needs the pulls of nearly all particles one by one, so each server with such a leaf would have to hold the whole run.
-That was [a bug of its own](zero-force-fetches-the-run.md). A force can also be brought as near to zero as one likes, so no finite precision bounds its relative error.
+**A fourth fix, in version 11,** lifts the limit on the run's size. A server cannot hold all of a large run, which was [a bug of its own](zero-force-fetches-the-run.md). So the particles in doubt go to the sources instead (`gravity/direct_sums.h`).
+Every server sums the pulls of its own buckets in double precision. The buckets' sums are added as 128-bit integers, so any number of servers gives the same bits. Every leaf now keeps what its masses have lost.
+
+A large file is not loaded to choose its velocity grid. Instead, 8,192 specimens show where pulls seem to cancel, and one more reading of the file gives direct sums for up to 128 of those.
+Inside a shell of 300,000, the tracers now meet the accuracy, with masses that are equal or differ by 1e-5 or 1%.
+
+- The tests are `test_tracers_inside_a_shell_too_large_for_one_server_to_fetch`, which was the test of this known issue, the test after it, and `SharesDirectSumsInARunTooLargeToFetch`.
+- By the count of pairs, every 16 particles in doubt add about a tenth to a step. Their server talks to all others, and a range that has any is not hedged. A leaf costs about 4 more bytes on the wire, and unequal masses 4 bytes each in memory.
+- An audit repeats the walk of such a particle, but not its sum, which no one server can do.
+
+**What no fix can do.** A force can be brought as near to zero as one likes, so no finite precision bounds its relative error. The limit is now about 1e-14 of the pulls, or the velocity grid, which is chosen for the first step. A run warns of both.
 
 An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](clumps-on-the-position-grid.md), which version 9 removes.
-Runs of versions before 7 do not warn of pulls that cancel. `--forces` did not warn either, and now says how many of the forces that it writes are in doubt (`test_written_forces_have_a_warning_of_their_own`). `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 300,000 equal masses, and is expected to fail.
+Runs of versions before 7 do not warn of pulls that cancel. `--forces` did not warn either, and now says how many of the forces that it writes are in doubt (`test_written_forces_have_a_warning_of_their_own`).

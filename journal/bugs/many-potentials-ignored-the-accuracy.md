@@ -14,4 +14,4 @@
 
 **What failed.** An independent tester of this fix (a model) measured 182 s for three million particles on three crowded cores, against 4 s in 0.6. Python hung up on any answer that took over 120 s, and so never got it.
 It now waits for potentials for as long as the server shows signs of life (`test_potentials_are_waited_for` in `tests/python/test_what_is_asked.py`). A batch now walks only the buckets that hold its particles, with the same bits (`ChosenForces.HaveTheBitsOfAWholePass`).
-That gained little, and [the cost is still an open bug](../bug-many-potentials-are-slow.md).
+That gained little, and [the cost needed a fix of its own](many-potentials-are-slow.md).

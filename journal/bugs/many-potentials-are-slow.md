@@ -1,0 +1,18 @@
+# The cost of many potentials grew as the square of their number
+
+**Found by.** An independent tester (a model) of [the fix that made them accurate](many-potentials-ignored-the-accuracy.md).
+
+**How it shows.** `fields=potential` for three million particles takes one to three minutes on three crowded cores. Release 0.6 gave rougher values in 4 s.
+
+**The cause.** Each batch of 200,000 particles joins each slice as tracers, for a force pass of its own. So the cost grows as the particles times the slices.
+
+**What was tried.** Each pass now walks only the buckets that hold the batch. In one run of each, side by side on a busy machine, that took 62 s against 65 s. We have not profiled the rest.
+
+**The fix.** Each holder first gives an *outline* of each slice: up to 192 cells with their moments. For each group of about a thousand particles, the server that was asked computes the potential of all far slices from their outlines.
+It sends the group only to the holders of the slices whose outline would miss the accuracy there (`query/answers/many_potentials.h`). The number of those does not grow with the run. Passes for potentials also make no second walks, which only accelerations need.
+
+@@
+
+A holder of release 0.6 gives no outline, and gets all particles as before. We did not build one pass among the holders, since each would have to keep its results until they are fetched, and a failure would lose them.
+
+**The tests.** `tests/cluster/test_potentials_of_many_particles.py` compares the results with direct sums. `SliceOutline` in `src/query/holder/slice_outline_test.cpp` checks that few slices are near.
