@@ -226,7 +226,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [`bound` and `groups` can lose much of a merging galaxy's mass in single steps (open)](bug-unbinding-runs-away.md)
 - [A new leader gives the snapshots of absent servers a third copy (open)](bug-new-leader-makes-third-copies.md)
 - [`remove` can refuse a dead server for a snapshot that it does not have (open)](bug-remove-doubts-without-need.md)
-- [A newcomer that has just been stopped lets another lab get half of the votes (open)](bug-stopped-newcomer-lends-its-vote.md)
 - [Repair can take a crowded disk beyond 85% (open)](bug-repair-can-pass-its-limit.md)
 - [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
@@ -238,13 +237,12 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
+- [A plain invitation of release 0.6 or older stays valid for almost any host](bug-old-invitations-pose-as-hosts.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
-- [A needed server that is far behind gets all its commits in one append (open)](bug-needed-server-gets-all-commits-at-once.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)
 - [A pool of three machines takes no file while one is down](bug-no-file-with-a-server-down.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)

@@ -22,7 +22,7 @@ A power cut seldom shows a missing sync. So `test_commits_wait_for_syncs.py` han
 ## The campaigns
 
 [The list of promises](../tests/promises.md#repeating-the-check) describes the new clients, faults and deadlines. Most rules come from the checker of an independent tester (a model), and the faults from a tester of damage (a model).
-`test_full_checker.py` forges a breach of each new rule. The tester's rules about snapshots in two labs, those of deleted runs, `force-check`, a sample's size, `latest` within a second, and an export through one server's fault were not taken over. Gaps beside an operator are still not judged.
+`test_full_checker.py` forges a breach of each new rule. The rules about snapshots' copies need `--own-snapshots`, since the servers of a local run otherwise share one folder. Gaps beside an operator are still not judged.
 
 All runs used the program of 11d08f55, on a crowded machine.
 
@@ -43,8 +43,8 @@ One such pool reached its end under the thread sanitizer, with six reports of on
 We first suppressed the three functions that read it. A reviewer (a model) objected that this would hide real races there. So `tests/support/shared_exceptions.cpp` now tells the sanitizer just that order.
 In a small program, that ends the false report, and a planted race on the exception is still reported.
 
-A second pool went through all seven faults with it, and gave **another report, which is open.** `entries_named` compiles a `std::regex` on a worker thread, and libstdc++ fills the cache of `ctype<char>::narrow` without a lock.
-Every thread stores the same byte there, so we expect no harm. It is not suppressed, and can fail `make sanitize`. Filling that cache before any thread starts should end it.
+A second pool went through all seven faults with it, and gave another report. `entries_named` compiles a `std::regex` on a worker thread, and libstdc++ fills the cache of `ctype<char>::narrow` without a lock.
+Every thread stores the same byte there, so we expect no harm. The program now fills that cache before any thread starts.
 
 For lack of cores, the upper layers of these builds were compiled by clang without optimisation. `make sanitize` itself has not been run from end to end since this change, and the build for the address sanitizer did not finish, so no pool ran under that.
 

@@ -312,6 +312,8 @@ class Servers:
         """Says why an attempt failed. If every address has shown a refused certificate, waiting will not help."""
         if REVOKED in str(error):
             why = REVOKED + ": ask the pool's operator for the URL of another server"
+        elif "doesn't match" in str(error) or "certificate is not valid for" in str(error):
+            why = "its certificate is not for that host: a new server gets one when the operator runs `driftwell status`"
         elif "CERTIFICATE_VERIFY_FAILED" in str(error):
             why = "its certificate is not trusted: give the pool's pool.pem as ca=, or in DRIFTWELL_CA"
         elif isinstance(error, requests.exceptions.SSLError):

@@ -109,13 +109,14 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
                      key_file().string(), error.what());
   }
   try {
-    identity_ = verify_chain(invitation_.pool_certificate(), make_chain(key_));
+    identity_ = verify_chain(invitation_.pool_certificate(), make_chain(invitation_, key_));
     pool_ = pool_id(invitation_.pool_certificate());
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());
   }
   if (!holds(pool_file(), invitation_.pool_certificate())) write_secret(pool_file(), invitation_.pool_certificate());
   load_access();
+  load_host_certificate();
   use_new_chain();
   // The members give new ones if the file is damaged.
   if (std::filesystem::exists(references_file()) && !references_.ParseFromString(read_file(references_file()))) {
@@ -141,7 +142,7 @@ std::shared_ptr<SSL_CTX> Credentials::link_context() const {
 std::shared_ptr<SSL_CTX> Credentials::https_context() const {
   const std::lock_guard lock(mutex_);
   if (kept_https_) return kept_https_;
-  if (!https_) https_ = make_https_context(chain_, key_file());
+  if (!https_) https_ = make_https_context(make_chain(https_signer_, key_), key_file());
   return https_;
 }
 
@@ -154,12 +155,12 @@ void Credentials::keep_https_certificate_in(std::filesystem::path folder) {
 }
 
 // Null if the file is missing, is damaged or is due to be replaced.
-std::shared_ptr<SSL_CTX> Credentials::read_https(const std::filesystem::path& file, const std::string& heading) const
-    try {
+std::shared_ptr<SSL_CTX> Credentials::read_https(const std::filesystem::path& file, const std::string& heading,
+                                                 const pb::Invitation& signer) const try {
   const std::string text = read_file(file);
   const Identity shown = verify_chain(invitation_.pool_certificate(), text);
   const auto left = shown.expires - std::chrono::system_clock::now();
-  const bool is_in_force = shown.name == name_ ? text.ends_with(invitation_.lab_certificate())
+  const bool is_in_force = shown.name == name_ ? text.ends_with(signer.lab_certificate())
                                                : https_folder_ != own_https_folder() &&
                                                      !access_->is_revoked(pb::AccessRecord::SERVER, shown.name) &&
                                                      !access_->is_revoked(pb::AccessRecord::LAB, shown.lab);
@@ -175,15 +176,19 @@ void Credentials::update_https() {
   // A revoked server must neither pass for another nor give the others its own certificate.
   const bool is_revoked =
       access_->is_revoked(pb::AccessRecord::SERVER, name_) || access_->is_revoked(pb::AccessRecord::LAB, identity_.lab);
+  const pb::Invitation signer = [this] {
+    const std::lock_guard lock(mutex_);
+    return https_signer_;
+  }();
   std::shared_ptr<SSL_CTX> kept;
   try {
     if (!is_revoked) {
       const Descriptor lock = wait_for_lock(https_folder_);
       const std::filesystem::path file = https_folder_ / "https.pem";
-      const std::string heading = fmt::format("For {}\n", fmt::join(hosts_, " "));
-      kept = read_https(file, heading);
+      const std::string heading = fmt::format("For {}\n", fmt::join(valid_among(hosts_, signer), " "));
+      kept = read_https(file, heading, signer);
       if (!kept) {
-        const std::string key = make_key(), chain = make_chain(key);
+        const std::string key = make_key(), chain = make_chain(signer, key);
         write_secret(file, heading + key + chain);
         kept = make_https_context(chain, file);
       }
@@ -195,13 +200,47 @@ void Credentials::update_https() {
   kept_https_ = std::move(kept);
 }
 
-std::string Credentials::make_chain(const std::string& key) const {
-  return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key, name_, hosts_,
+std::vector<std::string> Credentials::uncertified_hosts() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> hosts = hosts_;
+  for (const std::string& valid : valid_among(hosts_, https_signer_)) std::erase(hosts, valid);
+  return hosts;
+}
+
+pb::Invitation Credentials::invitation_with(const std::string& host_certificate) const {
+  pb::Invitation signer = invitation_;
+  signer.set_lab_certificate(host_certificate);
+  if (valid_among(hosts_, signer).empty()) throw InputError("the certificate is not for this server");
+  return signer;
+}
+
+// One that is damaged, or is for an earlier invitation, is replaced by the operator's next command.
+void Credentials::load_host_certificate() try {
+  if (std::filesystem::exists(host_certificate_file()))
+    https_signer_ = invitation_with(read_file(host_certificate_file()));
+} catch (const InputError& error) {
+  spdlog::info("{} is not used: {}", host_certificate_file().string(), error.what());
+}
+
+void Credentials::take_host_certificate(const std::string& certificate) {
+  const std::lock_guard saving(saving_mutex_);
+  pb::Invitation signer = invitation_with(certificate);
+  {
+    const std::lock_guard lock(mutex_);
+    https_signer_ = std::move(signer);
+    https_ = nullptr;
+  }
+  update_https();
+  write_secret(host_certificate_file(), certificate);
+}
+
+std::string Credentials::make_chain(const pb::Invitation& signer, const std::string& key) const {
+  return make_server_chain({signer.lab_certificate(), signer.lab_key()}, key, name_, valid_among(hosts_, signer),
                            std::chrono::system_clock::now() + lifetime_);
 }
 
 std::string Credentials::use_new_chain() {
-  std::string chain = make_chain(key_);
+  std::string chain = make_chain(invitation_, key_);
   std::shared_ptr<SSL_CTX> link = make_link_context(chain, key_file(), pool_file());
   const std::lock_guard lock(mutex_);
   link_ = std::move(link);
