@@ -100,6 +100,7 @@ struct NetPull {
     const double strength = mass / (softened * softened * softened);
     for (int axis = 0; axis < 3; ++axis) sum[axis] += strength * d[axis];
     sizes += strength * distance;
+    squares += (strength * distance) * (strength * distance);
   }
   static double length(const Vector& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[2] * v[2]); }
 
@@ -107,13 +108,15 @@ struct NetPull {
   double softening;
   Vector sum{};
   double sizes = 0;
+  double squares = 0;
 };
 
-// The first few sources rule out most places.
+// The first few sources rule out most places, by more than their noise.
 bool seems_to_cancel(NetPull pull, std::span<const Survey::Specimen> sources) {
   for (size_t i = 0; i < sources.size(); ++i) {
     pull.add(sources[i].position.data(), sources[i].mass);
-    if (i == kMostSuspects / 8 && 2 * NetPull::length(pull.sum) > pull.sizes) return false;
+    if (i % 64 == 0 && NetPull::length(pull.sum) - 2 * std::sqrt(pull.squares) > pull.sizes / kSuspectCancellation)
+      return false;
   }
   return kSuspectCancellation * NetPull::length(pull.sum) < pull.sizes;
 }
