@@ -9,7 +9,7 @@
 
 **The cause.** Both the default and the advised step took the particles' softening for the least length of a potential, which is not softened. And the default took the greatest force anywhere within the model's outermost radius, whether or not any particle gets there.
 
-**The fix.** From physics version 11 on, a term whose core is smaller than the softening is also judged alone, by that core. For the default step, it counts only as far in as an orbit with a tenth of the usual angular momentum gets.
+**The fix.** From physics version 11 on, a term whose core is smaller than the softening is also judged alone, by that core. For the default step, it counts only as far in as an orbit with 3% of the usual angular momentum gets, which is about one in a thousand.
 
 **The cost.** Such a term is evaluated once more in each step. If a rarer orbit comes much nearer to a sharp core, a run with a default step pauses.
 

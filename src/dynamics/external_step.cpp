@@ -13,8 +13,8 @@ namespace {
 constexpr double kRadialStep = 0.98;
 constexpr double kInnermost = 1e-9;
 constexpr double kEscapeOverStart = 1e6;  // A body that can get this many times as far away is not bound.
-// About one particle in a hundred has under this share of the usual angular momentum.
-constexpr double kRadialOrbit = 0.1;
+// About one particle in a thousand has under this share of the usual angular momentum.
+constexpr double kRadialOrbit = 0.03;
 
 double length(const Vector& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[2] * v[2]); }
 
