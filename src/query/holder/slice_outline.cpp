@@ -11,9 +11,9 @@
 namespace driftwell {
 namespace {
 
-// A cell's error is under (mass / distance) (radius / distance)^3, and usually a hundred times less. Each of some
+// A cell's error is under (mass / distance) (radius / distance)^3, and usually far less. Each of some
 // hundred cells may have this much of it, over the error that is allowed in all.
-constexpr double kShareOfError = 1;
+constexpr double kShareOfError = 0.3;
 constexpr double kWidestAngle = 0.75;
 
 Vector offset_of(const Particles& slice, uint32_t i, const GridVector& from) {
