@@ -70,6 +70,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [Snapshots that were due of false steps kept `revoke` from mending a run](due-snapshots-block-a-mend.md)
+- [A hostile leader's holds on single steps stayed until their run was deleted](invented-holds-outlast-a-revocation.md)
+- [A hostile leader could leave the pool's clock just short of its overflow](clock-near-its-overflow.md)
 - [Planted answers outlasted a revocation](answers-outlast-a-revocation.md)
 - [A late append ends its epoch if a poll has brought its configuration first](append-overtaken-by-a-poll.md)
 - [A barred server computed side runs, and their steps had no mark](barred-server-computes-side-runs.md)
@@ -419,6 +422,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Three small answers differed from the promises](refusals-that-differed-from-the-promises.md)
 - [A stranger's unfinished TLS greetings took 465 MB](greetings-take-memory.md)
 - [Clients of HTTP/1.0 could not download](no-download-with-http-1-0.md)
 - [One HTTP request aborted any server](one-request-aborts-a-server.md)
@@ -479,6 +483,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Keys, tokens and clocks
 
+- [An invitation that was written under a fast clock survived `revoke server`](invitation-from-the-future.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
