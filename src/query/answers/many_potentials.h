@@ -1,4 +1,4 @@
-// The potentials of more particles than fit in memory, batch by batch, at a cost that grows in proportion to their
+// The potentials of more particles than fit in memory, batch by batch, at a cost that grows about as fast as their
 // number. Each particle goes only to the holders of the slices near it, and the outlines of all others act on it here.
 #pragma once
 
