@@ -1,12 +1,15 @@
 """An invitation that lists no hosts is valid for none, and the operator's commands certify each server's own."""
 
+import contextlib
 import json
 import socket
 import ssl
+import threading
 
 import pytest
 
 from support.consortium import Consortium
+from support.hostile import tls_context
 from support.impostor import can_pose_as
 from support.program import driftwell, wait_until
 from support.stored_steps import pool_of
@@ -103,6 +106,29 @@ def test_a_lab_cannot_stop_its_revocation_by_claiming_the_host_of_the_only_seed(
         labs.operate("revoke", "lab", "x")
         assert is_accepted(labs, labs.host("a"), port)
         labs.wait_for_members("a", "b")
+
+
+def test_a_member_with_an_endless_answer_does_not_hold_up_the_status(tmp_path):
+    def answer_for_ever():
+        while not has_ended.is_set():
+            with contextlib.suppress(OSError), context.wrap_socket(listener.accept()[0], server_side=True) as client:
+                requests.append(client.recv(4))
+                client.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n")
+                while requests[-1] and not has_ended.wait(0.2):
+                    client.sendall(b" ")
+
+    with pool_of(tmp_path, "abc") as labs:
+        port = start_with_https(labs, "x", labs.invite("x"))
+        labs.servers.pop("x").kill()
+        context, requests, has_ended = tls_context(labs, "x", ssl.PROTOCOL_TLS_SERVER), [], threading.Event()
+        with socket.create_server((labs.host("x"), port)) as listener:
+            listener.settimeout(0.2)
+            threading.Thread(target=answer_for_ever, daemon=True).start()
+            try:
+                driftwell("status", "--pool", labs.pool, timeout_s=40)
+            finally:
+                has_ended.set()
+        assert b"POST" in requests
 
 
 def start_with_https(labs, name, invitation, host=None, *flags):

@@ -38,7 +38,7 @@ std::set<std::string> hosts_claimed_by(const pb::AccessReport::Member& member) {
 
 HttpClient HostCertifier::client(const std::string& url) const {
   HttpClientConfig config = signing_config(url, folder_.key());
-  config.timeout = kTimeToAnswer;
+  config.total_timeout = kTimeToAnswer;  // Or any member could hold up `status` for good.
   config.connect_timeout = kTimeToConnect;
   config.checks_host = false;
   return HttpClient(config);

@@ -63,6 +63,7 @@ class Transfer {
     set(CURLOPT_BUFFERSIZE, kBufferBytes);
     set(CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
     set(CURLOPT_CONNECTTIMEOUT_MS, long{config.connect_timeout.value_or(config.timeout).count()});
+    if (config.total_timeout) set(CURLOPT_TIMEOUT_MS, long{config.total_timeout->count()});
     set(CURLOPT_TCP_KEEPALIVE, 1L);  // A machine that has restarted gives signs of life, but has forgotten the request.
     set(CURLOPT_ERRORBUFFER, error_text_);
     set(CURLOPT_WRITEFUNCTION, &Transfer::on_body);

@@ -41,6 +41,7 @@ struct HttpClientConfig {
   std::string token;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);  // The longest silence.
   std::optional<std::chrono::milliseconds> connect_timeout;      // If unset, `timeout`.
+  std::optional<std::chrono::milliseconds> total_timeout;        // However steadily the answer comes.
   // If set, a request that has been silent for this long goes on only if the server answers another one as soon.
   std::optional<std::chrono::milliseconds> sign_of_life;
   bool heeds_revocations = true;
