@@ -20,6 +20,7 @@ We concluded that no fix keeps those scripts working, since nobody has said whic
 **The fix.** A plain invitation is valid for no host. When a command that has the pool's folder meets such a server at the host that the pool lists for it, it signs a **host certificate** and hands it to that server. That is the lab's certificate again, for exactly that host, so any HTTPS client
 accepts it, and the lists of revocations apply as before. The folder remembers each host's lab in `keys/hosts`. A host gets no certificate if another lab's member claims it, or another lab has had it and is not revoked. `status`, `token` and `submit` visit all members in this way, and other commands those that they need.
 The exclusions of 0.6 are no longer written. In the first version, a lab could keep its own revocation from servers that were not certified yet, by claiming their hosts. `revoke` now ignores the claims of its subject. A member could also hold up `status` with an endless answer, so each of these requests now gets 5 s in all.
+An independent tester (a model) found that a URL below the host in the server's address was reported as certified, and was not. If one of the two names lies below the other, only the URL's is now certified, and the command checks the result.
 
 **The limits.** Like a public authority, this trusts the way from the operator's machine to a host at the first visit. A lab that can divert that connection can get a host that no other lab uses yet, and the true owner's server is then refused with a warning. `--hosts` needs no such trust.
 [Plain invitations of older releases](../bug-old-invitations-pose-as-hosts.md) stay as they are. `curl` still goes by a common name that has no dot, so give it full domain names.

@@ -11,7 +11,7 @@ import pytest
 from support.consortium import Consortium
 from support.hostile import tls_context
 from support.impostor import can_pose_as
-from support.program import driftwell, wait_until
+from support.program import BINARY, driftwell, wait_until
 from support.stored_steps import pool_of
 
 
@@ -73,6 +73,20 @@ def test_a_certified_name_does_not_include_the_names_below_it(tmp_path):
         labs.operate("status")
         assert is_accepted(labs, "localhost", port) and is_accepted(labs, labs.host("d"), port)
         assert not can_pose_as(labs, with_host_certificate(labs, "d"), "east.localhost")
+
+
+def test_a_url_below_the_host_of_the_servers_address_is_certified(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        with socket.create_server(("", 0)) as first, socket.create_server(("", 0)) as second:
+            peer_port, port = first.getsockname()[1], second.getsockname()[1]
+        flags = labs.flags("d", labs.invite("west"))
+        flags[flags.index("--address") + 1] = f"localhost:{peer_port}"
+        flags += ["--listen", f"0.0.0.0:{port}", "--url", f"https://data.localhost:{port}"]
+        labs.launch("d", [BINARY, "server", *flags])
+        labs.wait_for_members(*"abcd")
+        labs.operate("status")
+        with connect("localhost", port) as connection:
+            assert accepts(ssl.create_default_context(cafile=labs.pool / "keys/pool.pem"), connection, "data.localhost")
 
 
 def test_a_lab_that_answers_at_another_labs_host_gets_no_certificate_for_it(tmp_path):

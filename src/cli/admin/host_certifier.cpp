@@ -111,7 +111,10 @@ void HostCertifier::certify_if_needed(const std::string& url) {
   for (const Member& member : members) {
     if (member.name() == server.name && member.lab() == server.lab && others.empty()) others = hosts_claimed_by(member);
   }
-  others.erase(hosts.front());
+  // The certificate excludes all names below each of its hosts, so it cannot have one that lies below another.
+  std::erase_if(others, [&](const std::string& other) {
+    return ("." + other).ends_with("." + hosts.front()) || hosts.front().ends_with("." + other);
+  });
   for (const std::string& host : others) {
     try {
       const std::string shown = client(ServerUrl{true, {host, place.port}}.text()).shown_chain();
@@ -124,6 +127,8 @@ void HostCertifier::certify_if_needed(const std::string& url) {
     }
   }
   expect_success(client(url).request("POST", kHostCertificatePath, make_host_certificate(pool, chain, hosts)));
+  if (!names_host(client(url).shown_chain(), place.host))
+    throw InputError("it does not show its new certificate there");
   spdlog::info("HTTPS clients now accept the server {:?} of the lab {} at {}", server.name, server.lab, url);
 }
 
