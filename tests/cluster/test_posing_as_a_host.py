@@ -1,14 +1,17 @@
 """An invitation that lists no hosts is valid for none, and the operator's commands certify each server's own."""
 
+import contextlib
 import json
 import socket
 import ssl
+import threading
 
 import pytest
 
 from support.consortium import Consortium
+from support.hostile import tls_context
 from support.impostor import can_pose_as
-from support.program import driftwell, wait_until
+from support.program import BINARY, driftwell, wait_until
 from support.stored_steps import pool_of
 
 
@@ -72,6 +75,20 @@ def test_a_certified_name_does_not_include_the_names_below_it(tmp_path):
         assert not can_pose_as(labs, with_host_certificate(labs, "d"), "east.localhost")
 
 
+def test_a_url_below_the_host_of_the_servers_address_is_certified(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        with socket.create_server(("", 0)) as first, socket.create_server(("", 0)) as second:
+            peer_port, port = first.getsockname()[1], second.getsockname()[1]
+        flags = labs.flags("d", labs.invite("west"))
+        flags[flags.index("--address") + 1] = f"localhost:{peer_port}"
+        flags += ["--listen", f"0.0.0.0:{port}", "--url", f"https://data.localhost:{port}"]
+        labs.launch("d", [BINARY, "server", *flags])
+        labs.wait_for_members(*"abcd")
+        labs.operate("status")
+        with connect("localhost", port) as connection:
+            assert accepts(ssl.create_default_context(cafile=labs.pool / "keys/pool.pem"), connection, "data.localhost")
+
+
 def test_a_lab_that_answers_at_another_labs_host_gets_no_certificate_for_it(tmp_path):
     with pool_of(tmp_path, "abc") as labs:
         host = labs.host("d")
@@ -103,6 +120,29 @@ def test_a_lab_cannot_stop_its_revocation_by_claiming_the_host_of_the_only_seed(
         labs.operate("revoke", "lab", "x")
         assert is_accepted(labs, labs.host("a"), port)
         labs.wait_for_members("a", "b")
+
+
+def test_a_member_with_an_endless_answer_does_not_hold_up_the_status(tmp_path):
+    def answer_for_ever():
+        while not has_ended.is_set():
+            with contextlib.suppress(OSError), context.wrap_socket(listener.accept()[0], server_side=True) as client:
+                requests.append(client.recv(4))
+                client.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1000000\r\n\r\n")
+                while requests[-1] and not has_ended.wait(0.2):
+                    client.sendall(b" ")
+
+    with pool_of(tmp_path, "abc") as labs:
+        port = start_with_https(labs, "x", labs.invite("x"))
+        labs.servers.pop("x").kill()
+        context, requests, has_ended = tls_context(labs, "x", ssl.PROTOCOL_TLS_SERVER), [], threading.Event()
+        with socket.create_server((labs.host("x"), port)) as listener:
+            listener.settimeout(0.2)
+            threading.Thread(target=answer_for_ever, daemon=True).start()
+            try:
+                driftwell("status", "--pool", labs.pool, timeout_s=40)
+            finally:
+                has_ended.set()
+        assert b"POST" in requests
 
 
 def start_with_https(labs, name, invitation, host=None, *flags):
