@@ -10,14 +10,16 @@ X, V, M = RNG.normal(0, 2, (N, 3)), RNG.normal(0, 50, (N, 3)), np.full(N, 1 / N)
 
 
 def write(path, tables, header=None, stops=None, replaced=None):
-    """`tables` has the coordinates, velocities and masses of each type from 1 on. The writer `stops` at these rows of some.
-    The masses are then `replaced` by a new table, of which only the given rows are written."""
+    """`tables` has the coordinates, velocities and masses of each type from 1 on. The writer `stops` at these
+    rows of some. The masses are then `replaced` by a new table, of which only the given rows are written."""
     with h5py.File(path, "w") as file:
         counts = [0] + [len(masses) for _, _, masses in tables] + [0] * (5 - len(tables))
         file.create_group("Header").attrs.update(
-            {"NumPart_ThisFile": counts, "NumPart_Total": counts, "MassTable": np.zeros(6), "Time": 0.0, **(header or {})})
+            {"NumPart_ThisFile": counts, "NumPart_Total": counts, "MassTable": np.zeros(6), "Time": 0.0,
+             **(header or {})})
         for kind, columns in enumerate(tables, 1):
-            file.create_dataset(f"PartType{kind}/ParticleIDs", data=np.arange(counts[kind]) + kind * N, track_times=False)
+            ids = np.arange(counts[kind]) + kind * N
+            file.create_dataset(f"PartType{kind}/ParticleIDs", data=ids, track_times=False)
             for name, values in zip(("Coordinates", "Velocities", "Masses"), columns):
                 rows = (stops or {}).get((kind, name), len(values))
                 table = file.create_dataset(f"PartType{kind}/{name}", data=np.zeros_like(values), track_times=False)
@@ -32,7 +34,8 @@ def write(path, tables, header=None, stops=None, replaced=None):
 
 def assert_equal_and_accepted(faulty, valid, driftwell):
     assert faulty.read_bytes() == valid.read_bytes()
-    driftwell("evolve", "--ic", valid, "--softening", 0.1, "--dt", 1e-5, "--G", 43007.1, "--steps", 1, "--out", "/dev/null")
+    driftwell("evolve", "--ic", valid, "--softening", 0.1, "--dt", 1e-5, "--G", 43007.1, "--steps", 1,
+              "--out", "/dev/null")
 
 
 @pytest.mark.parametrize("meant, stops, valid", [
@@ -42,7 +45,8 @@ def assert_equal_and_accepted(faulty, valid, driftwell):
     ([(X, V, M), (-X, V, M)], {(2, "Velocities"): 0}, [(X, V, M), (-X, np.zeros((N, 3)), M)]),
 ], ids=["tracers round one body", "a probe at the origin", "a cold component"])
 def test_a_writer_that_stops_early_can_leave_a_valid_input(meant, stops, valid, driftwell, tmp_path):
-    assert_equal_and_accepted(write(tmp_path / "cut.hdf5", meant, stops=stops), write(tmp_path / "valid.hdf5", valid), driftwell)
+    assert_equal_and_accepted(write(tmp_path / "cut.hdf5", meant, stops=stops),
+                              write(tmp_path / "valid.hdf5", valid), driftwell)
 
 
 def test_a_half_written_table_in_the_place_of_a_deleted_one_is_one_with_two_masses(driftwell, tmp_path):
@@ -51,7 +55,10 @@ def test_a_half_written_table_in_the_place_of_a_deleted_one_is_one_with_two_mass
                               write(tmp_path / "valid.hdf5", [(X, V, M)], replaced=np.r_[half, M[N // 2:]]), driftwell)
 
 
-@pytest.mark.parametrize("middle, cosmology", [(0, {}), (25_000, dict(Redshift=0.0, Omega0=0.3, OmegaLambda=0.7, BoxSize=5e4))])
+@pytest.mark.parametrize("middle, cosmology", [
+    (0, {}),
+    (25_000, dict(Redshift=0.0, Omega0=0.3, OmegaLambda=0.7, BoxSize=5e4)),
+])
 def test_a_cutout_can_be_an_isolated_pair_of_galaxies(middle, cosmology, driftwell, tmp_path):
     sides = np.repeat([[-1, 0, 0], [1, 0, 0]], N // 2, axis=0)
     places, header = middle + 150 * sides + X, {"Time": 1.0, **cosmology}
