@@ -38,10 +38,26 @@ std::set<std::string> hosts_claimed_by(const pb::AccessReport::Member& member) {
 
 HttpClient HostCertifier::client(const std::string& url) const {
   HttpClientConfig config = signing_config(url, folder_.key());
-  config.timeout = kTimeToAnswer;
+  config.total_timeout = kTimeToAnswer;  // Or any member could hold up `status` for good.
   config.connect_timeout = kTimeToConnect;
   config.checks_host = false;
   return HttpClient(config);
+}
+
+bool HostCertifier::is_distrusted(const Identity& server) const {
+  Member member;
+  member.set_name(server.name);
+  member.set_lab(server.lab);
+  return is_distrusted_ && is_distrusted_(member);
+}
+
+std::vector<HostCertifier::Member> HostCertifier::claims_listed_at(const std::string& url) const {
+  if (is_distrusted_ && ServerUrl::parse(url).secure &&
+      is_distrusted(verify_chain(folder_.key().pool_certificate(), client(url).shown_chain())))
+    return {};
+  std::vector<Member> members = members_in(client(url).get(kAccessPath));
+  if (is_distrusted_) std::erase_if(members, is_distrusted_);
+  return members;
 }
 
 std::vector<HostCertifier::Member> HostCertifier::claimants(const std::string& url) {
@@ -51,14 +67,14 @@ std::vector<HostCertifier::Member> HostCertifier::claimants(const std::string& u
   std::vector<std::vector<Member>> lists(seeds.size());
   in_parallel(seeds.size(), [&](size_t i) {
     try {
-      lists[i] = members_in(client(seeds[i]).get(kAccessPath));
+      lists[i] = claims_listed_at(seeds[i]);
     } catch (const Error& error) {
       spdlog::debug("{}", error.what());
     }
   });
   claimants_.clear();
   for (const std::vector<Member>& list : lists) claimants_.insert(claimants_.end(), list.begin(), list.end());
-  if (claimants_.empty()) return members_in(client(url).get(kAccessPath));
+  if (claimants_.empty()) return claims_listed_at(url);
   claimants_until_ = std::chrono::steady_clock::now() + kTimeToAnswer;  // Hundreds may have joined at once.
   return claimants_;
 }
@@ -95,7 +111,10 @@ void HostCertifier::certify_if_needed(const std::string& url) {
   for (const Member& member : members) {
     if (member.name() == server.name && member.lab() == server.lab && others.empty()) others = hosts_claimed_by(member);
   }
-  others.erase(hosts.front());
+  // The certificate excludes all names below each of its hosts, so it cannot have one that lies below another.
+  std::erase_if(others, [&](const std::string& other) {
+    return ("." + other).ends_with("." + hosts.front()) || hosts.front().ends_with("." + other);
+  });
   for (const std::string& host : others) {
     try {
       const std::string shown = client(ServerUrl{true, {host, place.port}}.text()).shown_chain();
@@ -108,6 +127,8 @@ void HostCertifier::certify_if_needed(const std::string& url) {
     }
   }
   expect_success(client(url).request("POST", kHostCertificatePath, make_host_certificate(pool, chain, hosts)));
+  if (!names_host(client(url).shown_chain(), place.host))
+    throw InputError("it does not show its new certificate there");
   spdlog::info("HTTPS clients now accept the server {:?} of the lab {} at {}", server.name, server.lab, url);
 }
 

@@ -34,7 +34,9 @@ StepSpan unconfirmed_steps(const pb::ClusterConfig& config, const pb::Run& run, 
     return with_step_0(of, root, {of.findings().confirmed_until() + 1, last_unconfirmed_step(config, of)});
   };
   const StepSpan own = noted(run);
-  return own.last > 0 || run.findings().step_0_is_confirmed() ? own : up_to(noted(root), 0);
+  if (own.last > 0 || run.findings().step_0_is_confirmed()) return own;
+  const bool was_made = !root.model().empty() && had_only_step_0(config, root);
+  return was_made && !root.findings().step_0_is_confirmed() ? StepSpan{0, 0} : up_to(noted(root), 0);
 }
 
 Doubts noted_doubts(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -79,6 +81,10 @@ pb::Standing standing_of_own_work(const Doubts& doubts, Step first, Step last) {
                     doubts.unconfirmed.first, doubts.unconfirmed.last);
   }
   return {};
+}
+
+std::string advice_to_branch_from(Step step) {
+  return fmt::format(" Step {} is the last stored one before them, and is held: branch from it.", step.value);
 }
 
 }  // namespace
@@ -284,11 +290,16 @@ std::vector<pb::Alert> doubt_steps_of(pb::ClusterConfig& config, const Histories
     if (!sound.empty()) {
       const Step step = *sound.rbegin();
       *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::TRUSTED, source.id(), step, kCheckpointCopies);
-      text += fmt::format(" Step {} is the last stored one before them, and is held: branch from it.", step.value);
+      text += advice_to_branch_from(step);
     }
     alert.set_text(text);
   }
   return alerts;
+}
+
+bool is_advised_by_an_alert(const pb::ClusterConfig& config, Step step) {
+  const std::string advice = advice_to_branch_from(step);
+  return std::ranges::any_of(config.alerts(), [&](const pb::Alert& alert) { return alert.text().ends_with(advice); });
 }
 
 }  // namespace driftwell
