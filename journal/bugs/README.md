@@ -92,6 +92,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](invented-pins-and-reports.md)
 - [Invented slices made a step unreadable for good](invented-slices-hide-a-step.md)
 - [The pool went on committing forces that it knew to be wrong](known-wrong-forces-go-on.md)
+- [A model that had only its step 0 at a revocation got no mark](lone-step-0-had-no-mark.md)
 - [A member could delete a run with a replacement](member-deletes-a-run.md)
 - [Mending a paused run dropped true steps whose commits had been thinned out](mending-drops-thinned-true-steps.md)
 - [An honest server stayed on probation after an attack](probation-never-ends.md)
@@ -223,6 +224,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [A branch got its grandparent's physics](branch-got-its-grandparents-physics.md)
 - [While `delete` waited for a replacement's snapshots, the old run was replaced](delete-let-the-old-run-be-replaced.md)
+- [Deleting a side run could end the epoch of all runs](deleted-side-run-ended-the-epoch.md)
 - [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
 - [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)
@@ -504,6 +506,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
 - [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)
 - [`revoke token` said that a token did not exist, and left it in force](revocation-refused-by-an-old-view.md)
+- [A browser's exception for a server's certificate lapsed](browser-exceptions-lapse.md)
+- [Python gave up at once if no server had answered yet](python-gave-up-before-its-patience.md)
 - [A revoked server got tokens again under a new name](revoked-server-renames-itself.md)
 - [A revoked server could enrol again under another name](revoked-server-returns-by-its-invitation.md)
 - [A server that was cut off went on serving a revoked token](revoked-token-on-a-cut-off-server.md)
@@ -561,9 +565,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
+- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
 - [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
+- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
+- [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
 - [Forces that cancel missed their accuracy](forces-that-cancel.md)
 - [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)
@@ -573,6 +580,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
 - [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
 - [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
+- [The cost of many potentials grew as the square of their number](many-potentials-are-slow.md)
+- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
 - [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
@@ -615,6 +624,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server of a small, fast run took seconds to restart](slow-restart-of-a-small-run.md)
 - [A step in doubt was exported and served with no mark](step-in-doubt-had-no-mark.md)
 - [A branch with other units gave its parent's steps wrong physical values](units-of-a-branchs-shared-steps.md)
+- [A branch from an inherited step could not turn off hole substeps](inherited-recoil-refused-a-branch.md)
+- [The page's energy error counted a change of physics once a parent was deleted](energy-error-after-a-deleted-parent.md)
 - [A copy with an unreadable sector counted as sound](unreadable-sector.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](waiting-branch-refuses-its-past.md)
