@@ -19,6 +19,7 @@ constexpr double kLeastBinding = 0.04;
 constexpr double kSpeedsInAWindow = 2.5;
 // A piece of an even, cold medium is bound too. It has half of its mass within 0.79 of its radius, or 0.71 in a sheet.
 constexpr double kWidestHalfMass = 0.6;
+constexpr size_t kMostWideTries = 100;  // Where masses span decades, half of the bodies are heavy.
 
 using Found = PointTree::Found;
 
@@ -105,8 +106,10 @@ std::vector<GroupModel> seeds_at_heavy_bodies(double G, std::span<const Body> bo
   const PointTree tree(positions_of(bodies));
   std::vector<GroupModel> seeds;
   std::vector<Found> nearest;
+  size_t wide_tries = 0;
   for (const uint32_t heavy : find_heavy(bodies, tree)) {
     for (const size_t count : {kMostInASeed, kNeighbours}) {
+      if (count == kMostInASeed && ++wide_tries > kMostWideTries) continue;
       give_way();
       tree.find_nearest(bodies[heavy].position, count, nearest);
       std::vector<Body> near;
@@ -194,11 +197,15 @@ class SeedSearch {
 
 }  // namespace
 
+std::vector<GroupModel> find_seeds_of_many(double G, std::span<const Body> bodies) {
+  return G > 0 ? SeedSearch(G, bodies).run() : std::vector<GroupModel>();
+}
+
 std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies) {
   if (!(G > 0) || bodies.empty()) return {};
   const std::vector<GroupModel> at_heavy_bodies = seeds_at_heavy_bodies(G, bodies);
   std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
-  std::vector<GroupModel> seeds = SeedSearch(G, bodies).run();
+  std::vector<GroupModel> seeds = find_seeds_of_many(G, bodies);
   seeds.insert(seeds.end(), at_heavy_bodies.begin(), at_heavy_bodies.end());
   return seeds;
 }

@@ -13,5 +13,7 @@ constexpr size_t kThinningOfSeeds = 8;  // So each sample may be this much thinn
 
 // A system may have several seeds. The result has the same bits on every machine.
 std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies);
+// Without the search for those that a black hole holds. All bodies need mass.
+std::vector<GroupModel> find_seeds_of_many(double G, std::span<const Body> bodies);
 
 }  // namespace driftwell

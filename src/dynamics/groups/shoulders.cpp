@@ -19,7 +19,7 @@ constexpr int kRefinements = 3;
 
 // Those of the thinnest sample, which are the largest systems, come first.
 std::vector<GroupModel> seeds_of_all_sizes(double G, std::vector<Body> bodies) {
-  std::vector<GroupModel> seeds = find_seeds(G, bodies);
+  std::vector<GroupModel> seeds = find_seeds_of_many(G, bodies);
   while (bodies.size() > kMostInASeed) {
     const size_t count = bodies.size() / kThinningOfSeeds;
     for (size_t i = 0; i < count; ++i) {
@@ -27,7 +27,7 @@ std::vector<GroupModel> seeds_of_all_sizes(double G, std::vector<Body> bodies) {
       bodies[i].mass *= kThinningOfSeeds;
     }
     bodies.resize(count);
-    const std::vector<GroupModel> larger = find_seeds(G, bodies);
+    const std::vector<GroupModel> larger = find_seeds_of_many(G, bodies);
     seeds.insert(seeds.begin(), larger.begin(), larger.end());
   }
   return seeds;
