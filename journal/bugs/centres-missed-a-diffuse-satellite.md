@@ -16,7 +16,7 @@ A seed is listed if it binds 70 of them, is round, stands out from its orbit, an
 **The test.** `test_a_satellite_that_is_only_a_shoulder_is_a_centre` in `tests/cluster/test_patches_and_shoulders.py`.
 
 **The cost.** Such an answer took five to ten times as long: 1.3 s in place of 0.2 s for 40,000 particles, and 2.8 s for a cold disc of 50,000. That was a partly unoptimised build against an optimised one, on busy cores.
-With 160,000 particles that are all at rest, it takes about 8 s of CPU time, and 40 s if they form a thin disc. More particles cost no more.
+With 160,000 particles that are all at rest, it takes about 8 s of CPU time, and 40 s if they form a thin disc. Masses that span 19 decades took 48 s. More particles cost no more.
 An answer whose list is full, as with `count=1` or `follow`, costs no more. The page asks for four centres when it follows a galaxy, so it pays this.
 
 **What failed.** No limit on the contrast in density parts this satellite from noise: over 32 particles the two are 1.68 and 1.65.
