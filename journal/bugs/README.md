@@ -617,6 +617,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A step in doubt was exported and served with no mark](step-in-doubt-had-no-mark.md)
 - [A branch with other units gave its parent's steps wrong physical values](units-of-a-branchs-shared-steps.md)
 - [A branch from an inherited step could not turn off hole substeps](inherited-recoil-refused-a-branch.md)
+- [A branch of a backward branch forgot that its time step was a default](reversed-default-step-lost-its-guard.md)
 - [The page's energy error counted a change of physics once a parent was deleted](energy-error-after-a-deleted-parent.md)
 - [A copy with an unreadable sector counted as sound](unreadable-sector.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)

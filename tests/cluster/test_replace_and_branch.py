@@ -206,3 +206,14 @@ def test_a_branch_of_a_branch_can_drop_hole_substeps_and_remembers_a_deleted_par
         submit("c", 6, "--run", "b", "--branch", 4)
         labs.operate("delete", "b")
         assert wait_for_step(labs, 6, "c")["run"]["branch_steps"] == [2, 4]
+
+
+def test_a_default_step_stays_one_through_a_backward_parent(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--name", "a", "--ic", "plummer:n=500", "--steps", 3, "--keep-every", 1)
+        wait_for_step(labs, 3, "a")
+        labs.operate("submit", "--name", "b", "--run", "a", "--branch", 2, "--backward", "--steps", 3)
+        wait_for_step(labs, 3, "b")
+        labs.operate("submit", "--name", "c", "--run", "b", "--branch", 1, "--steps", 30,
+                     "--external", "plummer:mass=1e5,scale=1")
+        wait_until(lambda: get_json(labs, "/v1/runs/c/status")["run"]["state"] == "paused", "the pause", 60)

@@ -53,7 +53,7 @@ PhysicsChoices with_physics_of(const pb::Run& parent, const pb::Run& source, Phy
   };
   const Physics own = from_wire(parent.physics()), older = from_wire(source.physics());
   if (!choices.dt && own.dt != older.dt) {
-    choices.dt = std::abs(own.dt);
+    inherit(choices.dt, std::abs(own.dt), std::abs(older.dt));  // A step that was only reversed is still a default.
     choices.backward = choices.backward.value_or(own.dt < 0);
   }
   inherit(choices.softening, own.softening, older.softening);
