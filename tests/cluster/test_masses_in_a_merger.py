@@ -56,7 +56,8 @@ def test_each_galaxy_is_one_group(start_pool, keys, step):
 
 
 def test_two_nuclei_in_one_halo_keep_their_ids(start_pool):
-    model = "encounter:n=6000,seed=11,2.separation=70,2.mass_factor=0.7,2.pericentre=15,2.eccentricity=0.7,2.inclination=120"
+    model = ("encounter:n=6000,seed=11,2.separation=70,2.mass_factor=0.7,2.pericentre=15,2.eccentricity=0.7,"
+             "2.inclination=120")
     pool = start_pool("--ic", model, "--substeps", 60, "--steps", 16, "--keep-every", 2, "--servers", 2, "--stay")
     run = client.connect(pool.servers[0].url, pool.token, progress=False)
     for step in map(run.wait, (10, 12, 16)):

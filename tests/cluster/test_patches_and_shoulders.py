@@ -14,8 +14,8 @@ def connect(pool):
 
 @pytest.mark.parametrize("seed, steps", [(1, 0), (2, 0), (3, 0), (3, 2)])
 def test_a_cold_disc_has_no_satellites(start_pool, seed, steps):
-    step = connect(start_pool("--ic", f"galaxy:n=5e4,star_fraction=0.9,seed={seed}", "--substeps", 30, "--accuracy", 0.01,
-                              "--steps", steps, "--stay")).wait(steps)
+    step = connect(start_pool("--ic", f"galaxy:n=5e4,star_fraction=0.9,seed={seed}", "--substeps", 30,
+                              "--accuracy", 0.01, "--steps", steps, "--stay")).wait(steps)
     assert step.groups(since=steps).ids.tolist() == [1]
     assert len(step.centres(count=16).centres) == 1
 

@@ -5,7 +5,8 @@ import pytest
 import driftwell as client
 from support.known_issue import known_issue
 
-MODEL = "encounter:n=6000,seed=11,2.separation=70,2.mass_factor=0.7,2.pericentre=15,2.eccentricity=0.7,2.inclination=120"
+MODEL = ("encounter:n=6000,seed=11,2.separation=70,2.mass_factor=0.7,2.pericentre=15,2.eccentricity=0.7,"
+         "2.inclination=120")
 
 
 def test_the_heavier_group_keeps_the_debris_of_its_partner(start_pool):
