@@ -216,6 +216,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
 - [Leads that the fixes after release 0.6 left](leads-after-release-0-6.md)
+- [New seeds and the testers' scripts, after the fixes to release 0.6](new-seeds-for-release-0-7.md)
 - [The test of forked workers failed once](forked-workers-failed-once.md)
 
 ## Open bugs

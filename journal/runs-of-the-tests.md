@@ -61,3 +61,4 @@ At fe0df35, the test of a recheck failed, and we ended the run before it printed
 so the test had most probably rounded 119 down to 110, and found no wrong step up to there. It now lets that server work for ten more steps.
 dab5b56 passed. In a trial of the next fixes, at 327f55f, the simulated day did not link, one test still demanded a mended bug, and seed 53 failed with `--files` and with `--small-caps`.
 That seed's referee wanted a snapshot of a step that a run had committed after its deletion. a91e860a and ffd2b082 mend those two tests.
+At af502107, three listed seeds of the simulator failed, since other fixes had given them new histories. One showed that [deleting a side run could end the epoch](bugs/deleted-side-run-ended-the-epoch.md). One ran out of CPU time in the simulator's own allocator. In the third, a backlog of snapshots was written too slowly.

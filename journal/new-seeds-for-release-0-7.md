@@ -1,0 +1,29 @@
+# New seeds and the testers' scripts, after the fixes to release 0.6
+
+A seed repeats only with the same code, so each line names its commit.
+
+## The simulator at a8da98fd
+
+| Seeds | Options | Failures |
+|---|---|---|
+| 5100001 to 5114000 | None | 0 |
+| 5200001 to 5200500 | `--retries` | 0 |
+| 5210001 to 5210500 | `--saved-seeds` | 1 |
+| 5220001 to 5220500 | `--files` | 1 |
+| 5230001 to 5230500 | `--small-caps` | 11 |
+
+| Seeds | Message | Cause |
+|---|---|---|
+| 5220260 | "a removal has ended too early: the rows of series … are on fewer than two servers" | [A bug](bugs/series-was-given-out-with-one-copy.md), now fixed |
+| 5230048, 5230217, 5230260, 5230448 | The same | The simulator took rows that a revocation had voided for copies. We read only the first two |
+| 5230274, 5230307, 5230327 | "the snapshot of step … has 0 of 2 copies" | Full disks had made the pool skip it, with the alert that P80 promises. The simulator did not allow for that |
+| 5230309, 5230318, 5230360, 5230365 | "the process ended: Killed" | They passed 60 s of CPU time on a crowded machine. The simulator's allocator wasted most of it |
+| 5210419 | "the disks of s3, s4, s5, s2 are empty or damaged, and they are a majority" | The pool was right to wait. A newcomer had lost power before it stored a whole journal, and the storm then damaged three more of seven |
+
+## The testers' scripts at a8da98fd
+
+Of the 145 scripts that the testers of release 0.6 wrote, 139 showed no bug.
+
+- Four showed bugs that were known to be open: a small cosmological file, half-written inputs, force checks with substeps, and a file for a pool of three with one server down.
+- One could not be staged because of [a new bug](bugs/snapshots-counted-types-that-a-model-lacks.md).
+- One waits for a series' step `since` to expire, and waited in vain. By reading, a series now keeps that step.
