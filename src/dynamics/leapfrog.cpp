@@ -165,16 +165,18 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
   for (size_t range = 0; range < bound_for.size(); ++range) {
     if (bound_for[range].empty()) continue;
     departures[range] = gather(undo.departed, bound_for[range]);
-    mid_step_sums_.departed += tally(departures[range]);
+    mid_step_sums_.departed[range] = tally(departures[range]);
   }
   return departures;
 }
 
-void SliceStepper::arrive(Particles arrivals) {
+Tally SliceStepper::arrive(Particles arrivals) {
   DW_CHECK(unfinished_);
-  mid_step_sums_.arrived += tally(arrivals);
+  const Tally arrived = tally(arrivals);
+  mid_step_sums_.arrived += arrived;
   admit_particles(particles_, arrivals);
   raise_speeds(greatest_speeds_, arrivals, 0, arrivals.size());
+  return arrived;
 }
 
 void SliceStepper::forget_arrivals() {
@@ -218,7 +220,8 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
     return sum;
   });
   Tally found = summary.move.before, expected = mid_step_sums_.drifted;
-  summary.move.require_success((found += mid_step_sums_.departed) == (expected += mid_step_sums_.arrived));
+  for (const auto& [range, departed] : mid_step_sums_.departed) found += departed;
+  summary.move.require_success(found == (expected += mid_step_sums_.arrived));
   greatest_speeds_ = summary.speeds;
   return {nullptr, summary.move.after, summary.box, summary.diagnostics};
 }

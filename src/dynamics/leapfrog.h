@@ -60,8 +60,10 @@ class SliceStepper {
   // Drifts half a step and gives up the particles that then lie outside range `home`, by their new range. With no
   // home the slice is being dissolved, and all of them go. Throws OffGridError, and is then of no further use.
   std::map<size_t, Particles> depart(const Cuts& cuts, std::optional<size_t> home);
-  void arrive(Particles arrivals);  // Any number of times.
-  void forget_arrivals();           // Undoes the `arrive` calls of this step.
+  // The tally that those bound for that range had as they left.
+  const Tally& tally_of_departed(size_t range) const { return mid_step_sums_.departed.at(range); }
+  Tally arrive(Particles arrivals);  // Any number of times. Returns their tally.
+  void forget_arrivals();            // Undoes the `arrive` calls of this step.
 
   struct Finished {
     SharedBytes change;  // Departures, arrivals and kicks.
@@ -112,7 +114,7 @@ class SliceStepper {
   // arrived.
   struct MidStepSums {
     Tally drifted;
-    Tally departed;
+    std::map<size_t, Tally> departed;  // By their new range.
     Tally arrived;
     uint64_t holes = 0;
   };

@@ -328,28 +328,29 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
     leaving[i].by_range = leaving[i].slice->stepper.depart(layout.decomposition->cuts, leaving[i].home);
   });
 
-  std::map<Route, Particles> migrants;
+  std::map<Route, Migrants> migrants;
   for (Leaving& each : leaving) {
     for (auto& [range, particles] : each.by_range) {
       each.slice->so_far.migrants += particles.size();
-      migrants[{range, each.id}] = std::move(particles);
+      migrants[{range, each.id}] = {std::move(particles), each.slice->stepper.tally_of_departed(range).state.low};
     }
   }
   std::erase_if(slices_, [&](const auto& entry) { return !layout.find(entry.first); });
   return address(std::move(migrants), assignment);
 }
 
-Departures LocalDomain::address(std::map<Route, Particles> migrants, const Assignment& assignment) {
+Departures LocalDomain::address(std::map<Route, Migrants> migrants, const Assignment& assignment) {
   const Layout& layout = *assignment.layout;
   Departures departures;
   std::map<size_t, uint64_t> staying_counts;
   std::vector<std::pair<Particles*, Bytes*>> to_pack;
-  for (auto& [route, particles] : migrants) {
+  for (auto& [route, each] : migrants) {
+    Particles& particles = each.particles;
     const auto range = static_cast<uint32_t>(route.first);
     const ServerId owner = layout.decomposition->owners[range];
     if (owner == self_) {
       staying_counts[range] += particles.size();
-      staying_[route] = std::move(particles);
+      staying_[route] = std::move(each);
       continue;
     }
     departures.leaving[range] += particles.size();
@@ -358,6 +359,7 @@ Departures LocalDomain::address(std::map<Route, Particles> migrants, const Assig
     pb::Migrants::Transfer& transfer = *batch.add_transfers();
     transfer.set_source_slice(route.second);
     transfer.set_range(range);
+    transfer.set_sum(each.sum);
     to_pack.emplace_back(&particles, transfer.mutable_particles());
   }
   each_in_parallel(to_pack.size(), [&](size_t i) { *to_pack[i].second = pack(std::exchange(*to_pack[i].first, {})); });
@@ -376,15 +378,16 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
   struct Source {
     const Particles* particles = nullptr;
     const Bytes* packed = nullptr;
+    std::optional<uint64_t> sum;
   };
   for (auto& [id, slice] : slices_) {
     slice.stepper.forget_arrivals();
   }
   std::map<Route, Source> sources;
   uint64_t all_arrivals = 0;
-  for (const auto& [route, particles] : staying_) {
-    sources[route].particles = &particles;
-    all_arrivals += particles.size();
+  for (const auto& [route, each] : staying_) {
+    sources[route] = {.particles = &each.particles, .sum = each.sum};
+    all_arrivals += each.particles.size();
   }
   for (const auto& batch : batches) {
     all_arrivals += batch->count();
@@ -392,8 +395,10 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
       const bool is_own = std::binary_search(layout.owned.begin(), layout.owned.end(), transfer.range());
       if (!is_own) throw DataError("migrants came for a slice of another server");
       const Route route{transfer.range(), transfer.source_slice()};
+      Source source{.packed = &transfer.particles()};
+      if (transfer.has_sum()) source.sum = transfer.sum();
       // Of two on one route, an early pass may have had the other.
-      if (!sources.try_emplace(route, Source{.packed = &transfer.particles()}).second) pass_.reset();
+      if (!sources.try_emplace(route, source).second) pass_.reset();
     }
   }
   fit_hot_slices(all_arrivals);
@@ -406,15 +411,19 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     const size_t range = layout.owned[i];
     Slice& slice = slices_.at(layout.plan->slices[range].id);
     Particles arrivals;
+    uint64_t expected_sum = 0;
     for (auto next = sources.lower_bound({range, 0}); next != sources.end() && next->first.first == range; ++next) {
       const size_t before = arrivals.size();
       next->second.packed ? arrivals.append(unpack(*next->second.packed)) : arrivals.append(*next->second.particles);
+      expected_sum += next->second.sum ? *next->second.sum : tally(arrivals, before, arrivals.size()).state.low;
       if (arrived_.contains(next->first)) continue;
       latecomers[i].push_back({i, static_cast<uint32_t>(slice.stepper.particles().size() + before),
                                static_cast<uint32_t>(arrivals.size() - before)});
     }
     slice.arrivals = arrivals.size();
-    slice.stepper.arrive(std::move(arrivals));
+    if (slice.stepper.arrive(std::move(arrivals)).state.low != expected_sum) {
+      throw DataError("particles have changed on their way between slices, so a machine's memory may be faulty");
+    }
     owned[i] = {range, &slice.stepper.particles()};
     steppers[i] = {layout.plan->slices[range].id, &slice.stepper};
     counts[i] = slice.stepper.particles().size();

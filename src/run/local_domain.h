@@ -163,6 +163,10 @@ class LocalDomain {
 
   // Particles on their way into a range, by the range and by the slice that they have left.
   using Route = std::pair<size_t, SliceId>;
+  struct Migrants {
+    Particles particles;
+    uint64_t sum = 0;  // As in pb::Migrants::Transfer.
+  };
 
   void adopt_run(const pb::Run& run);
   std::optional<size_t> depth_of(const Slice& slice, const Version& version) const;
@@ -177,7 +181,7 @@ class LocalDomain {
   HedgedWalkTurn give_up_hedged_walk(const Error& error);
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
-  Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
+  Departures address(std::map<Route, Migrants> migrants, const Assignment& assignment);
   void add_substep(Slice& slice, SharedBytes change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
   std::vector<Delivery> deliveries(const Assignment& assignment, size_t range) const;
@@ -192,12 +196,12 @@ class LocalDomain {
   HotSlices hot_;
   MemoryAccount::Claim claim_{MemoryAccount::of_process(), MemoryUse::particles};
   uint64_t memory_bytes_;
-  uint64_t used_bytes_ = 0;             // By the owned particles and their arrivals.
-  uint64_t owned_bytes_ = 0;            // What is set aside for them, with room for more arrivals.
-  uint64_t most_owned_ = 0;             // `gravity_` keeps the memory for so many particles.
-  Takeovers takeovers_;                 // Since the last StepOutput.
-  std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
-  uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
+  uint64_t used_bytes_ = 0;            // By the owned particles and their arrivals.
+  uint64_t owned_bytes_ = 0;           // What is set aside for them, with room for more arrivals.
+  uint64_t most_owned_ = 0;            // `gravity_` keeps the memory for so many particles.
+  Takeovers takeovers_;                // Since the last StepOutput.
+  std::map<Route, Migrants> staying_;  // Migrants between this server's own slices.
+  uint32_t substeps_ = 0;              // The finished leapfrog steps of the step that is under way.
   Version last_copied_;
   BlackHoleFollower black_holes_;
   std::atomic<bool> has_mail_ = false;

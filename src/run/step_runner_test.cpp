@@ -48,6 +48,7 @@ class SmallPool {
     bool hedges_at_random = false;
     // May change a message of a hedged walk on its way, and returns whether it arrives.
     std::function<bool(pb::Hedge&)> meddle = [](pb::Hedge&) { return true; };
+    std::function<void(pb::Migrants::Transfer&)> change_migrants = [](pb::Migrants::Transfer&) {};
   };
 
   // The first plan is that of step 0.
@@ -134,6 +135,8 @@ class SmallPool {
 
     void send(std::span<const ServerId> to, pb::StepMessage message) override {
       if (message.has_hedge() && !pool_.options_.meddle(*message.mutable_hedge())) return;
+      for (int i = 0; i < message.migrants().transfers_size(); ++i)
+        pool_.options_.change_migrants(*message.mutable_migrants()->mutable_transfers(i));
       if (message.has_member_summary()) pool_.rounds.insert({{message.step()}, message.round()});
       pool_.largest_batch = std::max(pool_.largest_batch, message.migrants().count());
       for (const ServerId id : to) {
@@ -448,6 +451,25 @@ TEST(StepRunner, StoresAllStepsBeforeOneThatFails) {
     EXPECT_EQ(pool.tallies, serial_tallies(particles, 2));
     EXPECT_EQ(pool.events["off the grid"], 1);
   }
+}
+
+TEST(StepRunner, NoticesABitThatFlipsInAMigrant) {
+  const Particles particles = random_particles(20'000, 6);
+  const std::vector plans(3, plan_for(particles, {1, 2, 3}, 3));
+  const auto flip = [](pb::Migrants::Transfer& transfer) {
+    Particles migrants = unpack(transfer.particles());
+    migrants.velocity[0][0] ^= 1;
+    transfer.set_particles(pack(migrants));
+  };
+  EXPECT_THAT([&] { SmallPool(particles, plans, {.change_migrants = flip}); },
+              testing::ThrowsMessage<DataError>(testing::HasSubstr("on their way")));
+}
+
+TEST(StepRunner, TakesMigrantsThatAnOlderVersionHasNotSummed) {
+  const Particles particles = random_particles(20'000, 6);
+  const SmallPool pool(particles, std::vector(3, plan_for(particles, {1, 2, 3}, 3)),
+                       {.change_migrants = &pb::Migrants::Transfer::clear_sum});
+  EXPECT_EQ(pool.tallies, serial_tallies(particles, 2));
 }
 
 std::vector<Plan> plans_to_hedge(const Particles& particles) {
