@@ -29,12 +29,12 @@ bool is_being_finished(const pb::SnapshotReceipt& receipt) {
   return receipt.has_file_bytes() && receipt.file_bytes() == 0;
 }
 
-// Whether a file that was finished has gone, and left its receipt.
-bool is_taken_away(const fs::path& file) {
+// The receipt that a finished file has left, if it has gone.
+std::optional<pb::SnapshotReceipt> receipt_left_by(const fs::path& file) {
   std::error_code replaced;
-  if (fs::exists(file, replaced)) return false;
+  if (fs::exists(file, replaced)) return std::nullopt;
   const std::optional<pb::SnapshotReceipt> receipt = read_receipt(file);
-  return receipt && !is_being_finished(*receipt);
+  return receipt && !is_being_finished(*receipt) ? receipt : std::nullopt;
 }
 
 // Two pools may share a folder, and neither must copy the other's files to its labs.
@@ -147,10 +147,12 @@ pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {
       if (!is_snapshot_name(name) || (!is_deleted && &writer_of(view, step_of_snapshot(name)) != run)) continue;
       if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
       if (!described.empty()) {
-        if (!is_taken_away(folder / name)) continue;
+        const std::optional<pb::SnapshotReceipt> left = receipt_left_by(folder / name);
+        if (!left) continue;
         ListedFile& receipt = *files.add_files();
         receipt.set_name(entry.path().filename());
         receipt.set_server(view.self);
+        receipt.mutable_receipt()->set_layout(left->layout());
         continue;
       }
       std::optional<ListedFile> file = checker_.glance_at(entry.path(), run, step_of_snapshot(name), deadline);

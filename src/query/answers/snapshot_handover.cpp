@@ -188,10 +188,11 @@ std::string doubt_about_last_copies(const PoolView& view, const SnapshotListing&
 }
 
 // Without the silent server, a snapshot that is gone from its other holder would pass for one that was taken away.
-std::string doubt_about_lone_receipts(const PoolView& view, const SnapshotListing& listing) {
-  if (listing.with_lone_receipt.empty()) return "";
+std::string doubt_about_lone_receipts(const SnapshotLook& look) {
+  const std::optional<std::pair<RunId, Step>> doubted = look.doubted_receipt();
+  if (!doubted) return "";
   return fmt::format("it may have the last copy of run {}'s snapshot of step {}, whose other copy is gone",
-                     run_id_text(view.selected), listing.with_lone_receipt.begin()->second.value);
+                     run_id_text(doubted->first), doubted->second.value);
 }
 
 uint64_t bytes_of(const pb::SnapshotTask& batch) {
@@ -346,10 +347,11 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   // A server of version 0.6 lists no deleted run, and must still be able to leave for its upgrade.
   const bool must_be_sure = leaver.for_good || leaver.is_down;
   bool has_failed_to_list = false;
-  std::string lack, lone_receipt;
+  bool is_unlisted = false;
+  std::string lack;
   std::set<uint64_t> owing;
   const SnapshotCensus noted = SnapshotCensus::noted_in(*view->config);
-  SnapshotCensus seen;
+  SnapshotLook seen(noted);
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
     seen.add(of_run, listing);
     const bool is_silent = listing.silent.contains(leaver.id);
@@ -364,7 +366,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     }
     if (!is_silent) return;
     if (lack.empty() && !noted.is_complete) lack = doubt_about_last_copies(of_run, listing);
-    if (lone_receipt.empty()) lone_receipt = doubt_about_lone_receipts(of_run, listing);
+    is_unlisted = true;
     if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
   const Unlisted unlisted = list_every_run(pool_.engine, *view, take);
@@ -382,12 +384,12 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   }
   // A run may be deleted until the note is committed, so only a later inventory can rely on it.
   if (!progress.to_copy.empty() || !add_to_note(kOwingRunsNote, owing)) return;
-  if (lack.empty() && seen.taken_away != noted.taken_away) lack = lone_receipt;
+  if (lack.empty() && is_unlisted) lack = doubt_about_lone_receipts(seen);
   if (lack.empty() && must_be_sure && hides_deleted_runs) {
     lack = is_too_old ? "it must be upgraded before it can hand over the snapshots of deleted runs"
                       : doubt_about_unlisted_partners(leaver.id, unlisted, *view->config);
   }
-  if (lack.empty() && must_be_sure && unlisted.silent.contains(leaver.id) && seen.add_those_missed(noted)) {
+  if (lack.empty() && must_be_sure && unlisted.silent.contains(leaver.id) && seen.has_missed_a_snapshot()) {
     lack =
         "it may have the last copy of a file of a deleted run's snapshot, which is not whole on the servers that "
         "answer";

@@ -138,19 +138,22 @@ void SnapshotLeader::pin_due_steps(const PoolView& view) {
 void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   const Step due = next_due(*view.config, run);
   last_served_ = run.id();
+  Writing& writing = writing_[run.id()];
   SnapshotCensus census = SnapshotCensus::noted_in(*pool_.watch.view()->config);
   try {
-    write_step({run.id(), due}, false, failures_in_a_row_);
-    lacks_room_ = false;
+    write_step({run.id(), due}, false, writing.failures_in_a_row);
+    writing.lacks_room = false;
     // Another member may have had some files replaced. A server that does not answer is no reason to write them again.
     const PoolView now = pool_.watch.view()->for_run(run.id());
     SnapshotListing written = ask_for_files(pool_.engine, now, Audience::working, due);
     if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
       if (handover_.add_copies(run.id(), written, files_in_one_lab(written.files[due], *now.config)))
-        copy_step(run.id(), due);
+        written = copy_step(run.id(), due);
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
       ++census.snapshots[run.id()];
-    } else if (++failures_in_a_row_ < kRounds) {
+      census.add_files(run.id(), written);
+      if (!census.is_complete && needs_no_listing_to_count(now)) next_look_ = {};
+    } else if (++writing.failures_in_a_row < kRounds) {
       throw Error("the files of step {} do not add up to its commit", due.value);
     } else {
       spdlog::error("the snapshot of step {} of run {} is skipped: its files do not add up", due.value, run.name());
@@ -158,31 +161,34 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     }
   } catch (const HttpError& error) {
     if (error.status != 410 && error.status != 503 && error.status != 507) throw;
-    lacks_room_ = error.status == 507 || (lacks_room_ && error.status == 410);
-    const std::optional<std::string> why = lacks_room_           ? error.what()
+    writing.lacks_room = error.status == 507 || (writing.lacks_room && error.status == 410);
+    const std::optional<std::string> why = writing.lacks_room    ? error.what()
                                            : error.status == 410 ? ask_to_replay(run, due)
                                                                  : ask_to_restore(view, run, due);
+    if (!why && error.status == 410) return await_replay(run.id(), due);
     if (!why) throw;
     spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), *why);
     report_skipped(run, due, *why);
   }
-  failures_in_a_row_ = 0;
+  writing.failures_in_a_row = 0;
   move_note(view, run, due + 1);
   handover_.note_census(census);
 }
 
-// A snapshot is pending until this has been tried. What fails here is left to the next look.
-void SnapshotLeader::copy_step(RunId run, Step step) {
+// A snapshot is pending until this has been tried. What fails here is left to the next look. Returns the last listing.
+SnapshotListing SnapshotLeader::copy_step(RunId run, Step step) {
+  SnapshotListing listing;
   for (int round = 0; round < kRounds; ++round) {
     const PoolView view = pool_.watch.view()->for_run(run);
-    SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::working, step);
-    if (!handover_.add_copies(run, listing, files_in_one_lab(listing.files[step], *view.config))) return;
+    listing = ask_for_files(pool_.engine, view, Audience::working, step);
+    if (!handover_.add_copies(run, listing, files_in_one_lab(listing.files[step], *view.config))) return listing;
   }
   next_look_ = {};
+  return listing;
 }
 
-// Has the selected run's files copied and tidied, and notes its lost snapshots. Returns whether more is to be copied.
-bool SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& listing) {
+// Has the selected run's files tidied, and notes its lost snapshots. Returns the files that may have lost a copy.
+std::vector<ListedFile> SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& listing) {
   const pb::Run& run = view.run();
   const bool is_listed = run.id() != 0;
   std::set<Step> lost;
@@ -207,7 +213,7 @@ bool SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& li
   }
   if (is_listed) mending_[run.id()].steps = std::move(lost);
   last_seen_[view.selected].keep_only_lost(listing, handover_.expected_back(listing.silent), to_copy);
-  return handover_.add_copies(view.selected, listing, to_copy);
+  return to_copy;
 }
 
 void SnapshotLeader::look_for_losses(const PoolView& view) {
@@ -216,17 +222,24 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   members_at_last_look_ = members_of(view);
   bool has_more_to_copy = false;
   std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
+  std::erase_if(writing_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
   std::set<RunId> lacking;
-  SnapshotCensus census;
-  bool has_lone_receipt = false;
+  std::vector<std::tuple<RunId, SnapshotListing, std::vector<ListedFile>>> short_of_copies;
+  SnapshotLook look(SnapshotCensus::noted_in(*view.config));
   const Unlisted unlisted =
       list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
-        has_more_to_copy |= look_at_run(of_run, listing);
-        census.add(of_run, listing);
-        has_lone_receipt |= !listing.with_lone_receipt.empty();
+        std::vector<ListedFile> files = look_at_run(of_run, listing);
+        if (!files.empty()) short_of_copies.emplace_back(of_run.selected, listing, std::move(files));
+        look.add(of_run, listing);
         if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) lacking.insert(of_run.selected);
       });
   handover_.note_silent(unlisted.silent);
+  const std::set<ServerId> expected = handover_.expected_back(unlisted.silent);
+  const bool are_copies_away = look.are_other_copies_on(expected);
+  for (auto& [run, listing, files] : short_of_copies) {
+    if (are_copies_away) last_seen_[run].excuse_lone_copies(listing, expected, files);
+    has_more_to_copy |= handover_.add_copies(run, listing, files);
+  }
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (has_more_to_copy) next_look_ = ended + kAfterFailure;
@@ -234,20 +247,17 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   const bool are_copies_refused = handover_.take_refusals();
   if (!has_more_to_copy && are_copies_refused != has_refused_copies(*view.config))
     write_note(kRefusedCopiesNote, are_copies_refused ? "1" : "");
-  if (!unlisted.silent.empty() || !unlisted.too_old.empty()) {  // They may have what this look has missed.
-    const SnapshotCensus noted = SnapshotCensus::noted_in(*view.config);
-    census.add_those_missed(noted);
-    census.is_complete = noted.is_complete;
-    if (has_lone_receipt) census.taken_away = noted.taken_away;
-  }
-  handover_.note_census(census);
+  std::set<ServerId> unheard = unlisted.silent;
+  unheard.insert(unlisted.too_old.begin(), unlisted.too_old.end());
+  handover_.note_census(look.census(view, unheard));
   handover_.settle(view, unlisted, lacking);
 }
 
 // The whole snapshot is written again, since a replay divides the particles in another way.
 void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending& mending) {
   if (mending.steps.empty() || pool_.watch.now() < mending.next_try) return;
-  const Step step = *mending.steps.begin();
+  const auto next = mending.steps.lower_bound(mending.turn);
+  const Step step = mending.turn = next == mending.steps.end() ? *mending.steps.begin() : *next;
   mending.next_try = pool_.watch.now() + kAfterFailure;  // Unless it turns out better or worse.
   try {
     write_step({run.id(), step}, true, mending.failures_in_a_row);
@@ -266,6 +276,7 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
   } catch (const Error& error) {
     return spdlog::warn("a snapshot that has lost a file will be tried again: {}", error.what());
   }
+  mending.turn = step + 1;
   mending.steps.erase(step);  // The next look finds it again, if it is still not whole.
   if (mending.steps.empty()) next_look_ = std::min(next_look_, pool_.watch.now() + kAfterFailure);
 }
@@ -330,6 +341,16 @@ std::optional<std::string> SnapshotLeader::ask_to_replay(const pb::Run& run, Ste
   const pb::Reply reply = pool_.commands.send(command);
   if (reply.outcome() != pb::Reply::REFUSED) return {};
   return "it is no longer kept, and " + reply.message();
+}
+
+// A short replay is over in a moment, and a run may have hundreds of overdue snapshots.
+void SnapshotLeader::await_replay(RunId run, Step step) {
+  const auto is_back = [&](const PoolView& view) {
+    const pb::Run* original = find_run(*view.config, run);
+    return original != nullptr && run_storing(*view.config, *original, step).id() != run;
+  };
+  if (is_back(*pool_.watch.view())) return pool_.watch.sleep(kMendingPoll);  // It may have been refused all the same.
+  pool_.watch.wait(kAfterFailure, is_back);
 }
 
 // Has the pool recompute the step if it is lost, with the lost ones that are due next. Returns why that can never work.

@@ -23,6 +23,12 @@ class SnapshotLeader {
     std::string obstacle;  // Why the last try failed.
     Instant next_try{};
     int failures_in_a_row = 0;
+    Step turn;  // Those before it have been tried, so one that cannot be written holds up no other.
+  };
+  // How the writing of one run's due snapshots has lately gone.
+  struct Writing {
+    int failures_in_a_row = 0;
+    bool lacks_room = false;  // The last snapshot did not fit, so none is worth a replay.
   };
 
   void pin_due_steps(const PoolView& view);
@@ -31,11 +37,12 @@ class SnapshotLeader {
   void move_note(const PoolView& view, const pb::Run& run, Step end);
   std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
+  void await_replay(RunId run, Step step);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step, bool is_mending, int& failures_in_a_row);
-  void copy_step(RunId run, Step step);
+  SnapshotListing copy_step(RunId run, Step step);
   void look_for_losses(const PoolView& view);
-  bool look_at_run(const PoolView& view, const SnapshotListing& listing);
+  std::vector<ListedFile> look_at_run(const PoolView& view, const SnapshotListing& listing);
   void mend_next(const PoolView& view, const pb::Run& run, Mending& mending);
   void report_losses(const PoolView& view);
   void write_note(const char* key, const std::string& value);
@@ -43,8 +50,7 @@ class SnapshotLeader {
   const PoolAccess pool_;
   const SnapshotFolder& own_files_;
   SnapshotHandover& handover_;
-  int failures_in_a_row_ = 0;
-  bool lacks_room_ = false;  // The last snapshot did not fit, so none is worth a replay.
+  std::map<RunId, Writing> writing_;
   RunId last_served_ = 0;
   std::map<ServerId, Instant> stalled_at_;  // Of the writers that have lately run out of time.
   std::map<RunId, Mending> mending_;

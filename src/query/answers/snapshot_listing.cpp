@@ -56,21 +56,16 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   const std::set<ServerId> departing = departing_members(*view.config);
   std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
                         [&](const ListedFile& file) { return departing.contains(file.server()); });
-  std::map<std::string, std::vector<ServerId>> receipts;
   for (ListedFile& file : *listed.mutable_files()) {
     if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
       listing.taken_away.insert(step_of_snapshot(gone));
-      receipts[gone].push_back(file.server());
+      listing.left_receipts[step_of_snapshot(gone)].emplace_back(file).set_name(gone);
     }
     if (!is_snapshot_name(file.name()) || find_member(*view.config, file.server()) == nullptr) continue;
     const Step step = step_of_snapshot(file.name());
     listing.files[step].push_back(std::move(file));
   }
   std::erase_if(listing.taken_away, [&](Step step) { return listing.files.contains(step); });
-  for (const auto& [name, servers] : receipts) {
-    const Step step = step_of_snapshot(name);
-    if (servers.size() == 1 && listing.taken_away.contains(step)) listing.with_lone_receipt.emplace(servers[0], step);
-  }
   return listing;
 }
 

@@ -26,8 +26,8 @@ using ListedFile = pb::SnapshotFiles::File;
 struct SnapshotListing {
   std::map<Step, std::vector<ListedFile>> files;
   std::set<Step> taken_away;  // No file is left, but a finished file's receipt is, so the disk was not lost.
-  // The servers that have the only listed receipt of such a file. A silent server may still have its other copy.
-  std::map<ServerId, Step> with_lone_receipt;
+  // The receipts that such files have left, under the files' names. Also those of steps that still have other files.
+  std::map<Step, std::vector<ListedFile>> left_receipts;
   std::set<ServerId> silent;
   std::set<ServerId> excused;  // The writers whose files may be on a silent server.
 };

@@ -2,7 +2,6 @@
 
 import time
 
-from support.known_issue import known_issue
 from support.program import wait_until
 from support.snapshot_copies import SMALL, TWO_LOOKS_S, holders, stop, write_snapshot
 from support.stored_steps import pool_of
@@ -22,9 +21,7 @@ def test_a_snapshot_that_is_taken_away_meanwhile_holds_up_no_removal(tmp_path):
         labs.operate("resume", "--run", "a", "--steps", 2)
         wait_until(lambda: len(holders(labs)["snapshot_000002.0.hdf5"]) == 2, "another snapshot")
         take_away_all(labs)
-        removal = labs.operate("remove", dead, check=False)
-        with known_issue("remove-doubts-without-need"):
-            assert removal.returncode == 0
+        labs.operate("remove", dead)
 
 
 def test_a_server_that_died_before_the_first_snapshot_is_not_blamed_for_it(tmp_path):
@@ -34,9 +31,7 @@ def test_a_server_that_died_before_the_first_snapshot_is_not_blamed_for_it(tmp_p
         labs.operate("delete", "a")
         for path in copies.values():
             path.unlink()
-        removal = labs.operate("remove", "e", check=False)
-        with known_issue("remove-doubts-without-need"):
-            assert removal.returncode == 0
+        labs.operate("remove", "e")
 
 
 def test_a_short_absence_of_the_leader_copies_no_snapshot(tmp_path):
@@ -44,5 +39,27 @@ def test_a_short_absence_of_the_leader_copies_no_snapshot(tmp_path):
         write_snapshot(labs, 2000)
         stop(labs, [labs.status()["leader"]])
         time.sleep(TWO_LOOKS_S)
-        with known_issue("new-leader-makes-third-copies"):
-            assert len(list(tmp_path.glob("*/snapshots/*/snapshot_*.hdf5"))) == 2 * len(holders(labs))
+        assert len(list(tmp_path.glob("*/snapshots/*/snapshot_*.hdf5"))) == 2 * len(holders(labs))
+
+
+def test_a_new_leader_restores_a_copy_that_was_lost_as_the_old_one_went(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        write_snapshot(labs, 2000)
+        leader = labs.status()["leader"]
+        lost, copies = next(each for each in holders(labs).items() if leader not in each[1])
+        labs.servers.pop(leader).kill()
+        min(copies.values()).unlink()
+        wait_until(lambda: len(holders(labs)[lost]) == 2, "a new copy")
+
+
+def test_an_earlier_taking_away_excuses_no_later_loss(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        taken = write_snapshot(labs, 2000)
+        labs.operate("delete", "a")
+        for path in taken.values():
+            path.unlink()
+        time.sleep(TWO_LOOKS_S)
+        (_, path), (last, _) = holders(labs)["snapshot_000000.1.hdf5"].items()
+        stop(labs, [last])
+        path.unlink()
+        assert "last copy" in labs.operate("remove", last, check=False).stderr
