@@ -199,6 +199,7 @@ class Server {
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
                              : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
+    query.limit_bytes = usable_memory_bytes(config_);
     if (config_.memory_bytes == 0) query.spare_memory_bytes = query.memory_bytes / 2;
     if (config_.query_share) query.cpu_share = *config_.query_share;
     return query;

@@ -29,7 +29,9 @@ void MemoryAccount::Claim::set(uint64_t bytes) {
 }
 
 uint64_t MemoryAccount::all_claimed() const {
-  return claimed(MemoryUse::particles) + claimed(MemoryUse::hot_slices) + claimed(MemoryUse::queries);
+  uint64_t all = 0;
+  for (const std::atomic<uint64_t>& bytes : claimed_) all += bytes;
+  return all;
 }
 
 uint64_t MemoryAccount::room_for(MemoryUse use) const {

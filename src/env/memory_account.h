@@ -10,7 +10,7 @@
 namespace driftwell {
 
 // Each use makes way for those before it.
-enum class MemoryUse { particles, hot_slices, queries };
+enum class MemoryUse { particles, hot_slices, answers, queries };
 
 // Any thread, but only one at a time may measure.
 class MemoryAccount {
@@ -47,7 +47,7 @@ class MemoryAccount {
  private:
   uint64_t all_claimed() const;
 
-  std::array<std::atomic<uint64_t>, 3> claimed_{};
+  std::array<std::atomic<uint64_t>, 4> claimed_{};
   std::atomic<uint64_t> limit_ = 0;
   std::atomic<uint64_t> unclaimed_ = 0;  // Messages, work in progress, and gaps in the heap that cannot be given back.
   uint64_t most_claimed_ = 0;            // Since the last trim.

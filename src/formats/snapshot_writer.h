@@ -45,8 +45,9 @@ struct SnapshotOptions {
   // If not 0, "name.hdf5" is written as "name.0.hdf5", "name.1.hdf5" and so on, each with this many particles at most.
   uint64_t particles_per_file = 0;
   std::optional<SnapshotWhole> whole;
-  bool durable = true;  // If false, `finish` does not wait for the disk.
-  std::string doubt;    // Why the step is not sound, or nothing.
+  bool durable = true;                  // If false, `finish` does not wait for the disk.
+  std::string doubt;                    // Why the step is not sound, or nothing.
+  size_t buffered_particles = 1 << 16;  // Of each type. Each takes up to 150 bytes.
 };
 
 // yt computes the smoothing lengths that a file lacks, but fails to store them unless its name ends in ".hdf5".

@@ -13,8 +13,6 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kBufferedParticles = 1 << 16;
-
 int64_t residual(int64_t exact, std::optional<int64_t> rounded) {
   return static_cast<int64_t>(static_cast<uint64_t>(exact) - static_cast<uint64_t>(rounded.value_or(0)));
 }
@@ -29,7 +27,7 @@ TypeWriter::TypeWriter(const hdf5::Handle& file, int type, const SnapshotOptions
       group_(hdf5::create_group(file, fmt::format("PartType{}", type))) {}
 
 void TypeWriter::add(const Particles& particles, std::span<const Force> forces, size_t index) {
-  if (buffered_ == kBufferedParticles) flush(false);
+  if (buffered_ == options_.buffered_particles) flush(false);
   ++buffered_;
   const SnapshotFields& fields = options_.fields;
   const Grid& grid = options_.physics.grid;

@@ -30,8 +30,16 @@ using Question = Answerer (*)(Parameters&);
 using Scope = AnswerExchange::Scope;
 
 constexpr uint64_t kAnswersPerTrackPieces = 8;  // These take that part of the memory for answers.
+constexpr uint64_t kAnswersPerBody = 8;
 
 uint64_t answer_bytes(const QueryConfig& config) { return config.memory_bytes / kMemoryParts * kAnswerParts; }
+
+// Slow clients can hold all transfers, so those must fit beside the answers, in half as much memory.
+uint64_t particles_in_later_scan(const QueryConfig& config) {
+  using namespace query_params;
+  const double bytes = kSureShareForAnswers / 2 * static_cast<double>(config.limit_bytes);
+  return static_cast<uint64_t>(kParticlesInLaterScan * std::min(1.0, bytes / (kMinTransfers * kBytesOfTransfer)));
+}
 
 std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
@@ -58,10 +66,13 @@ struct QueryService::Parts {
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         digests(watch, client, net.tree, config.digests_folder, config.seed),
+        pool{watch, client, commands, digests, mass_models, catalogues, 0, particles_in_later_scan(config)},
         snapshots(pool, net.tree, config.snapshot_folder, config.scratch_folder, config.disk_quota),
-        room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
+        room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts,
+             config.limit_bytes),
         answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),
         track_pieces(watch, answer_bytes(config) / kAnswersPerTrackPieces),
+        max_remembered_body_bytes(answer_bytes(config) / kAnswersPerBody),
         signed_alerts(config.signed_alerts),
         group_errands(pool, net.rpc) {
     if (!config.series_folder.empty()) series.emplace(pool, room, net, config);
@@ -90,8 +101,11 @@ struct QueryService::Parts {
         throw;
       }
     };
-    HttpResponse response = answers.get(key_of(reader, request), request.body.empty() ? scope : Scope::server,
-                                        *request.cancellation, compute);
+    // A key has the whole body, and is copied twice while its request waits.
+    HttpResponse response = request.body.size() > max_remembered_body_bytes
+                                ? compute()
+                                : answers.get(key_of(reader, request), request.body.empty() ? scope : Scope::server,
+                                              *request.cancellation, compute);
     reader.keep_askable();
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     mark(response, reader.standing());
@@ -156,11 +170,12 @@ struct QueryService::Parts {
   DigestLog digests;
   MassModels mass_models{watch};
   Catalogues catalogues{watch};
-  const PoolAccess pool{watch, client, commands, digests, mass_models, catalogues};
+  const PoolAccess pool;
   Snapshots snapshots;
   Room room;
   AnswerExchange answers;
   TrackPieces track_pieces;
+  const uint64_t max_remembered_body_bytes;
   std::function<std::vector<std::string>()> signed_alerts;
   std::atomic<bool> sweep_due = false;
   GroupErrands group_errands;

@@ -28,6 +28,7 @@ struct QueryConfig {
   unsigned threads = 1;                   // The server's compute threads,
   double cpu_share = 0.1;                 // and the share of them that queries may take while the step computes.
   uint64_t memory_bytes = 512U << 20;     // For slices and answers that are kept in memory.
+  uint64_t limit_bytes = UINT64_MAX;      // Of the whole server's memory.
   uint64_t spare_memory_bytes = 0;        // For more slices, as far as the account of the memory allows.
   std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.

@@ -335,8 +335,19 @@ TEST_F(QueryServiceTest, LongListsAreRefusedBeforeTheyAreMadeIfTheCallerHasNoRoo
   commit(sample.step());
   hold_only(1);
   show();
-  for (const char* path : {"/v1/record", "/v1/steps", "/v1/runs"})
+  for (const char* path : {"/v1/record", "/v1/steps", "/v1/runs", "/v1/snapshots"})
     EXPECT_EQ(get(path, {.method = "GET", .budget = std::make_shared<FullBudget>()}).status, 429) << path;
+}
+
+TEST_F(QueryServiceTest, AHangUpEndsTheWaitForAPinsCopies) {
+  const HttpRequest request{.method = "POST", .caller = {"ada"}};
+  const auto answer = ask("/v1/steps/0/pin", request);
+  pool.run(1s);
+  ASSERT_EQ(clients_pins, 1);
+  ASSERT_EQ(answer->status, 0);
+  request.cancellation->cancel();
+  pool.run(1s);
+  EXPECT_NE(answer->status, 0);
 }
 
 TEST_F(QueryServiceTest, AHangUpCutsNoOtherDownload) {

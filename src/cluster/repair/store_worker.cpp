@@ -248,7 +248,7 @@ void StoreWorker::next_background_job() {
   collected_last_ = false;
   if (is_garbages_turn) return collect_garbage();
   if (!copies_.empty() && may_load_disk) {
-    background_job([this, copy = copies_.front().first] { context_.store.write({copy}); }, copies_.front().second);
+    store_in_background([this, copy = copies_.front().first] { context_.store.write({copy}); }, copies_.front().second);
     copies_.pop_front();
   } else if (!orders_.empty()) {
     carry_out(orders_.front());
@@ -307,6 +307,16 @@ void StoreWorker::background_job(Task job, OnFailure done) {
                    });
 }
 
+// What it adds is no garbage, so the next report must show it. No collection follows while the runs are at rest.
+void StoreWorker::store_in_background(Task job, OnFailure done) {
+  background_job(std::move(job), [this, done = std::move(done),
+                                  before = context_.disk.space().used](const std::exception_ptr& failure) {
+    const uint64_t used = context_.disk.space().used;
+    used_without_garbage_ = std::min(used_without_garbage_, before) + (used - std::min(used, before));
+    done(failure);
+  });
+}
+
 void StoreWorker::carry_out(const LocalOrder& local) {
   const auto job = [&store = context_.store, local] {
     const pb::RepairOrders::Order& order = local.order;
@@ -329,7 +339,7 @@ void StoreWorker::carry_out(const LocalOrder& local) {
     }
     store.write({{slice.info, std::nullopt, share(pack(slice.particles))}});
   };
-  background_job(job, [this, is_check = local.order.has_check()](const std::exception_ptr& failure) {
+  store_in_background(job, [this, is_check = local.order.has_check()](const std::exception_ptr& failure) {
     if (!failure) context_.event(is_check ? "slice checked for a checkpoint" : "slice stored for a branch");
   });
 }

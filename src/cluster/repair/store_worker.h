@@ -67,6 +67,7 @@ class StoreWorker {
   void note_refusal();
   void end_needless_refusal();
   void test_speed();
+  void store_in_background(Task job, OnFailure done);
   void carry_out(const LocalOrder& local);
 
   Context& context_;

@@ -21,7 +21,8 @@ Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& sele
   const double cost = std::max({1 / kMaxSmallQueries, reader.estimate_seconds(selection) / kMaxWideSeconds,
                                 bytes / static_cast<double>(memory_bytes_)});
   reader.set_urgency(pb::QueryTask::WIDE);
-  return wide_.admit(reader.asker().user, cost, *reader.asker().cancellation);
+  const Asker& asker = reader.asker();
+  return with_memory(wide_.admit(asker.user, cost, *asker.cancellation), asker, static_cast<uint64_t>(bytes));
 }
 
 Admission::Ticket Room::admit_bulk(StepReader& reader, uint64_t memory_bytes) {
@@ -29,7 +30,8 @@ Admission::Ticket Room::admit_bulk(StepReader& reader, uint64_t memory_bytes) {
       std::max(1 / kMaxBulkQueries, static_cast<double>(memory_bytes) / static_cast<double>(memory_bytes_));
   reader.set_urgency(pb::QueryTask::BULK);
   const Asker& asker = reader.asker();
-  return (asker.holds_key ? operators_bulk_ : bulk_).admit(asker.user, cost, *asker.cancellation);
+  Admission& places = asker.holds_key ? operators_bulk_ : bulk_;
+  return with_memory(places.admit(asker.user, cost, *asker.cancellation), asker, memory_bytes);
 }
 
 size_t Room::scans_ahead_in_bulk() const {
@@ -37,9 +39,11 @@ size_t Room::scans_ahead_in_bulk() const {
 }
 
 Admission::Ticket Room::admit_bytes(const Asker& asker, uint64_t bytes) {
-  const double cost = static_cast<double>(bytes) / static_cast<double>(memory_bytes_);
-  if (cost <= 1 / kMaxSmallQueries) return nullptr;  // Its place among the small queries covers that much.
-  return memory_.admit(asker.user, cost, *asker.cancellation);
+  return memory_.claim(asker.user, bytes, *asker.cancellation);
+}
+
+Admission::Ticket Room::with_memory(Admission::Ticket place, const Asker& asker, uint64_t bytes) {
+  return std::make_shared<std::pair<Admission::Ticket, Admission::Ticket>>(std::move(place), admit_bytes(asker, bytes));
 }
 
 Admission::Ticket Room::admit_transfer(const Asker& asker, uint64_t scratch_bytes) {
@@ -84,7 +88,8 @@ SnapshotOptions snapshot_options(const StepReader& reader) {
           .box_size = box_size_of(reader.run()),
           .step = reader.step(),
           .time = reader.time(),
-          .doubt = snapshot_mark(reader.standing())};
+          .doubt = snapshot_mark(reader.standing()),
+          .buffered_particles = reader.pool().particles_in_later_scan / 2};
 }
 
 std::vector<double> coordinates_of(const Grid& grid, const Particles& particles) {

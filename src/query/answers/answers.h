@@ -10,6 +10,7 @@
 #include "env/disk_quota.h"
 #include "formats/snapshot_writer.h"
 #include "query/answers/admission.h"
+#include "query/answers/answer_memory.h"
 #include "query/answers/arrays.h"
 #include "query/answers/parameters.h"
 #include "query/answers/step_reader.h"
@@ -19,7 +20,8 @@ namespace driftwell {
 // What a server has for putting answers together.
 class Room {
  public:
-  Room(Threads& threads, std::filesystem::path scratch_folder, DiskQuota* disk_quota, uint64_t memory_bytes)
+  Room(Threads& threads, std::filesystem::path scratch_folder, DiskQuota* disk_quota, uint64_t memory_bytes,
+       uint64_t limit_bytes)
       : scratch_folder_(std::move(scratch_folder)),
         disk_quota_(disk_quota),
         memory_bytes_(memory_bytes),
@@ -29,14 +31,14 @@ class Room {
         wide_(threads),
         bulk_(threads),
         operators_bulk_(threads),
-        memory_(threads),
+        memory_(threads, MemoryAccount::of_process(), limit_bytes),
         transfers_(threads, (query_params::kMaxTransfersOfUser + 0.5) / max_transfers_) {}
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
   DiskQuota* disk_quota() const { return disk_quota_; }  // May be null.
 
-  // Each waits for the query's turn, or throws a 429. Keep the ticket while the server works on the query, but never
-  // while its client reads. The wide and bulk ones also set the reader's urgency.
+  // Each waits for the query's turn and its memory, or throws as AnswerMemory does. Keep the ticket while the server
+  // works on the query, but never while its client reads. The wide and bulk ones also set the reader's urgency.
   //
   // A small query finds particles by their place or ID, and keeps them in memory.
   Admission::Ticket admit_small(const Asker& asker);
@@ -65,15 +67,17 @@ class Room {
   FirstScan allow_first_scan(const Asker& asker);
 
  private:
+  Admission::Ticket with_memory(Admission::Ticket place, const Asker& asker, uint64_t bytes);
+
   const std::filesystem::path scratch_folder_;
   DiskQuota* const disk_quota_;
-  const uint64_t memory_bytes_;  // For the cells of wide queries, and as much again for cutouts and for transfers.
+  const uint64_t memory_bytes_;  // What the queries of one kind may take together.
   const double max_transfers_;
   Admission small_;
   Admission wide_;
   Admission bulk_;
   Admission operators_bulk_;
-  Admission memory_;
+  AnswerMemory memory_;
   Admission transfers_;
   std::atomic<uint64_t> scratch_bytes_ = 0;
   std::atomic<unsigned> full_first_scans_ = 0;
@@ -91,6 +95,7 @@ Answerer ask_histogram(Parameters& parameters);
 Answerer ask_projection(Parameters& parameters);
 
 Answerer ask_centres(Parameters& parameters);
+constexpr uint64_t kDefaultBoundSample = 30'000;  // Gives the mass to about 1%, and a round takes about 10 ms.
 Answerer ask_bound(Parameters& parameters);
 Answerer ask_groups(Parameters& parameters);
 Answerer ask_nearest(Parameters& parameters);

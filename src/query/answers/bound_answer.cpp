@@ -13,7 +13,6 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kDefaultSample = 30'000;  // Gives the mass to about 1%, and a round takes about 10 ms.
 constexpr uint64_t kMaxSample = 200'000;
 constexpr uint64_t kSurveySample = 131'072;
 // A force calculation takes about as long for one particle as encoding this many items of an answer.
@@ -124,7 +123,7 @@ class BoundSearch {
       if (is_near_centre(best, estimate.centre)) continue;
       System system = measure(estimate, count_);
       // A small `count` may cost precision, but must not lose the system.
-      if (system.members.empty() && count_ < kDefaultSample) system = measure(estimate, kDefaultSample);
+      if (system.members.empty() && count_ < kDefaultBoundSample) system = measure(estimate, kDefaultBoundSample);
       // Far neighbours are too thinly sampled to be told apart, and can inflate an estimate. It then takes no place.
       if (system.mass >= kLowestEstimate * estimate.mass) ++measured;
       if (system.mass > best.mass) best = std::move(system);
@@ -217,7 +216,7 @@ std::vector<uint64_t> ids_within(std::vector<uint64_t> ids, const pb::Selection&
 
 Answerer ask_bound(Parameters& parameters) {
   const pb::Selection asked = parameters.selection();
-  const uint64_t count = parameters.whole("count", 100, kMaxSample).value_or(kDefaultSample);
+  const uint64_t count = parameters.whole("count", 100, kMaxSample).value_or(kDefaultBoundSample);
   // Off by default, since it makes the answer longer. Turn it on to follow the bound particles by their IDs. The gain
   // was not measured. See journal/bound-mass-and-nuclei.md.
   const bool lists_members = parameters.choice("members", {"false", "true"}) == "true";

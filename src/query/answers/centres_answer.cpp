@@ -465,7 +465,7 @@ std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selecti
 Answerer ask_centres(Parameters& parameters) {
   return [selection = parameters.selection(), most = parameters.whole("count", 1, 16).value_or(2),
           format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, kSample / 2);
     const Cells types = count_types(reader, selection);
     std::vector<double> positions, velocities, radii, densities;
     for (const Clump& centre : find_centres(reader, selection, types, most)) {

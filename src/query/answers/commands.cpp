@@ -4,6 +4,7 @@
 
 #include "env/http.h"
 #include "query/answers/step_reader.h"
+#include "query/client_wait.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -174,21 +175,22 @@ pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
 }
 
 uint64_t Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through,
-                       bool follows_default) {
+                       bool follows_default, const Cancellation& cancellation) {
   pb::Command command = pin_command(step, duration, "");
   command.mutable_pin()->set_through(through);
   command.mutable_pin()->set_follows_default(follows_default);
   command.mutable_pin()->set_owner(owner);
   const pb::Reply reply = send_pin(step, command);
-  await_copies(step, owner, reply);
+  await_copies(step, owner, reply, cancellation);
   return reply.pin_asked_ms();
 }
 
-void Commands::await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const {
+void Commands::await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply,
+                            const Cancellation& cancellation) const {
   const auto is_confirmed = [&](const PoolView& view) {
     return is_pin_confirmed(*view.config, step.run, step.step, owner, reply.pin_asked_ms());
   };
-  if (is_confirmed(*watch_.wait(kLongestWaitForCopies, is_confirmed))) return;
+  if (is_confirmed(*wait_for_client(watch_, cancellation, kLongestWaitForCopies, is_confirmed))) return;
   throw HttpError(503, "step {} is pinned, but it does not have all of its copies yet; ask again", step.step.value);
 }
 

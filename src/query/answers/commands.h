@@ -47,7 +47,7 @@ class Commands {
   // Pins the step for a client, and returns the pin's number once it has all of its copies. Throws a 503 if that takes
   // long.
   uint64_t pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through,
-               bool follows_default);
+               bool follows_default, const Cancellation& cancellation);
   // Has the step stay while work on it is under way.
   void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
   // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned
@@ -61,7 +61,8 @@ class Commands {
   std::string recompute(const StepKey& step, const Digest& recorded, const std::string& user, bool is_for_a_pin);
 
   // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
-  void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
+  void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply,
+                    const Cancellation& cancellation) const;
   // Throws a 503 if there is no leader to ask, or if the owner has asked for that pin again since.
   void unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending, bool may_be_late);
   // Asks for a brief pin, and does not wait for it. Any thread.

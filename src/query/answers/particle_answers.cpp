@@ -25,6 +25,8 @@ constexpr size_t kPackedBytesPerParticle = 25;
 constexpr uint64_t kMemoryBytesPerParticle = 110;
 // For its potential it is also in the question, which is copied for the servers that are asked, and in their sums.
 constexpr uint64_t kMemoryBytesPerPotential = 600;
+// A large cutout takes this for each particle of a scan. A writer of HDF5 buffers half a scan for each type.
+constexpr uint64_t kMemoryBytesPerScanned = 100, kHdf5BytesPerScanned = 250;
 // An answer may take one part in so many of the free disk, less what other answers have there. So all those under way
 // cannot fill it.
 constexpr uint64_t kScratchShare = static_cast<uint64_t>(query_params::kMaxBulkQueries) + 1;
@@ -183,6 +185,7 @@ class Fetcher {
     }
     reader_.set_urgency(selection.ids_size() > kMaxSmallIds ? pb::QueryTask::WIDE : pb::QueryTask::SMALL);
     place_ = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
+    if (!selection.ids().empty()) claim_memory(selection.ids_size());  // Its first scan brings everything.
     pb::Pick pick;
     pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));
     pick.set_without_velocities(!has(fields_, "velocities"));
@@ -210,15 +213,19 @@ class Fetcher {
       reader_.asker().reserve_answer(encoded_bytes(fields_, format_, count));
   }
 
+  void claim_memory(uint64_t count) {
+    if (place_for_potentials_ || memory_) return;
+    count = std::min(count, reader_.commit().tally().count());
+    memory_ =
+        room_.admit_bytes(reader_.asker(), count * kMemoryBytesPerParticle + encoded_bytes(fields_, format_, count));
+  }
+
   // The count is the first good estimate of a cutout's cost. Little has been spent on it so far.
   void make_room(uint64_t total) {
     result_->count = total;
     if (total <= kMaxInMemory) {
       reserve_answer(total);
-      if (!place_for_potentials_) {
-        memory_ = room_.admit_bytes(reader_.asker(),
-                                    total * kMemoryBytesPerParticle + encoded_bytes(fields_, format_, total));
-      }
+      claim_memory(total);
       return result_->few.reserve(total);
     }
     // A potential adds an eighth to a particle's bytes.
@@ -228,7 +235,10 @@ class Fetcher {
     reader_.asker().reserve_answer(kStreamBytes);
     result_->transfer = room_.admit_transfer(reader_.asker(), stored * kScratchBytesPerParticle);
     if (!result_->has_potentials) {
-      place_ = room_.admit_bulk(reader_);
+      const uint64_t each =
+          (1 + room_.scans_ahead_in_bulk()) * kMemoryBytesPerScanned + (format_ == "hdf5" ? kHdf5BytesPerScanned : 0);
+      place_ = room_.admit_bulk(reader_,
+                                each * std::max(reader_.pool().particles_in_later_scan, query_params::kPieceParticles));
       reader_.set_scans_ahead(room_.scans_ahead_in_bulk());
     }
     result_->room_for_file = reserve_room(room_, stored);
@@ -450,7 +460,7 @@ Answerer ask_download(Parameters& parameters) {
       for (const Section& section : sections) {
         section_reader.restrict_to(version, section.slices);
         pb::Pick pick;
-        pick.set_max_per_part(section_reader.share_of_first_scan({}, query_params::kParticlesInLaterScan));
+        pick.set_max_per_part(section_reader.share_of_first_scan({}, reader.pool().particles_in_later_scan));
         section_reader.pick(
             {}, pick, [](uint64_t) {}, send_batch);
         ByteWriter end;

@@ -99,7 +99,8 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   // The step was stored, and has only been pinned.
   if (reply.has_pin_asked_ms() && !replay.is_unreadable()) {
     const PoolView view = pool.view().for_run(run);
-    pool.commands.await_copies({run_storing(*view.config, view.run(), step).id(), step}, request.caller.name, reply);
+    pool.commands.await_copies({run_storing(*view.config, view.run(), step).id(), step}, request.caller.name, reply,
+                               *request.cancellation);
   }
 
   Json progress;

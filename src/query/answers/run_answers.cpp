@@ -419,8 +419,8 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   if (std::ranges::none_of(pool.view().config->retention().holds(), is_its_pin)) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
-  const uint64_t number =
-      pool.commands.pin(reader.key(), duration, request.caller.name, pool.run, !request.captures.contains("run"));
+  const uint64_t number = pool.commands.pin(reader.key(), duration, request.caller.name, pool.run,
+                                            !request.captures.contains("run"), *request.cancellation);
   reader.keep_askable();
   return about_step({{"pinned_s", duration.count()}, {"pin", number}}, reader);
 }

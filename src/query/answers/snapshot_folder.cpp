@@ -252,7 +252,9 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
     if (scratch) staged.emplace(unused_name(scratch_folder_));
     writer.emplace(staged ? staged->path() : draft.path(), options);
   };
-  reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
+  pb::Pick pick;
+  pick.set_max_per_part(reader.share_of_first_scan({}, pool_.particles_in_later_scan));
+  reader.pick({}, pick, check_room, [&](std::span<const Bytes> batch) {
     reader.compute(query_params::kParticlesInLaterScan, [&] {
       for (const Bytes& packed : batch) {
         const Particles particles = unpack(packed);

@@ -6,6 +6,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/answers/snapshot_listing.h"
+#include "query/answers/snapshot_notes.h"
 #include "query/json.h"
 #include "query/records.h"
 #include "store/wire.h"
@@ -38,6 +39,14 @@ HttpResponse stream_marked_copy(uint64_t bytes, const std::function<void(const B
     fs::remove(path, ignored);
     throw HttpError(429, "this step is not sound, and its file cannot be marked just now: {}", error.what());
   }
+}
+
+// Each member writes at most one file of a snapshot.
+uint64_t bytes_to_list(const PoolView& view) {
+  constexpr uint64_t kBytesPerFile = 2000;  // Two copies with their receipts, and its entry in the answer.
+  uint64_t snapshots = 0;
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) snapshots += written_steps(view, *run).size();
+  return (snapshots + 1) * members_of(view).size() * kBytesPerFile;
 }
 
 void require_listed_layout(const HttpRequest& request, const ListedFile& file) {
@@ -100,6 +109,7 @@ SnapshotListing Snapshots::list_for_client(const PoolView& view) {
 HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& request) {
   Parameters(request).finish();
   const bool has_run = view.selected != 0;
+  if (has_run) request.budget->reserve_answer(bytes_to_list(view), *request.cancellation);
   const SnapshotListing listing = has_run ? list_for_client(view) : SnapshotListing();
   Json whole_list = Json::array(), incomplete_list = Json::array();
   std::set<Step> whole_steps;

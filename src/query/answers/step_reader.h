@@ -12,6 +12,7 @@
 #include "query/answers/marks.h"
 #include "query/digests/digest_log.h"
 #include "query/holder/sums.h"
+#include "query/params.h"
 #include "query/records.h"
 #include "world/physics.h"
 
@@ -32,10 +33,13 @@ struct PoolAccess {
   MassModels& mass_models;
   Catalogues& catalogues;
   RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
+  uint64_t particles_in_later_scan = query_params::kParticlesInLaterScan;
 
   // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.
   PoolView view() const { return watch.trusted_view()->for_run(run); }
-  PoolAccess for_run(RunId other) const { return {watch, engine, commands, digests, mass_models, catalogues, other}; }
+  PoolAccess for_run(RunId other) const {
+    return {watch, engine, commands, digests, mass_models, catalogues, other, particles_in_later_scan};
+  }
 };
 
 // Throws a 400 unless the text is a step's number.

@@ -227,7 +227,9 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   std::vector<StepReader> readers = open_before(unread_end);
   const bool is_small =
       steps.size() <= kMaxSmallTrackSteps && steps.size() * selection.ids_size() <= kMaxSmallTrackPoints;
-  const Admission::Ticket ticket = is_small ? room.admit_small(asker_of(request)) : room.admit_bulk(readers.front());
+  const uint64_t bytes = steps.size() * selection.ids_size() * (kBytesOfAPickedParticle + kBytesPerPoint);
+  const Admission::Ticket ticket =
+      is_small ? room.admit_small(asker_of(request)) : room.admit_bulk(readers.front(), bytes);
   read(readers);
   while (unread_end > first_unread) {
     readers.back().keep_askable();
@@ -268,7 +270,7 @@ Answerer ask_track_points(Parameters& parameters) {
   const pb::Selection selection = parameters.selection();
   require_same_in_all_steps(selection);
   return [selection, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, selection.ids_size());
     const Particles found = reader.pick_all(selection);
     const Grid& grid = reader.physics().grid;
     return table_response(reader,

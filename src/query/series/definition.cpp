@@ -204,7 +204,7 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
     throw HttpError(
         413,
         "this series would take about {} MiB, and the most is {} MiB, with {} MiB in a row; raise every, or "
-        "ask for fewer cells or IDs",
+        "ask for fewer cells or IDs, or a lower count",
         bytes >> 20, kMaxBytes >> 20, kMaxRowBytes >> 20);
   }
   return series;
@@ -242,6 +242,9 @@ uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
   } else if (query == "nearest") {
     cells = number("count", 1);
     columns = 10;
+  } else if (query == "bound" && parameters.text("members") == "true") {
+    cells = number("count", kDefaultBoundSample);
+    columns = 1;
   } else if (query == "field") {
     cells = parameters.long_list("points", SIZE_MAX).size() / 3;
     columns = 4;

@@ -1,0 +1,52 @@
+#include "query/answers/answer_memory.h"
+
+#include <gtest/gtest.h>
+
+#include "query/answers/engine_client.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kMegabyte = 1'000'000, kLimit = 800 * kMegabyte;
+
+class AnswerMemoryTest : public testing::Test {
+ protected:
+  AnswerMemoryTest() {
+    account.measured(0, kLimit);
+    impatient.cancel();
+  }
+
+  int status_for(uint64_t megabytes) try {
+    memory.claim("ada", megabytes * kMegabyte, impatient);
+    return 200;
+  } catch (const HttpError& error) {
+    return error.status;
+  }
+
+  MemoryAccount account;
+  AnswerMemory memory{system_threads(), account, kLimit};
+  Cancellation impatient;
+};
+
+TEST_F(AnswerMemoryTest, ALargeAnswerGetsOnlyWhatTheRunsLeave) {
+  EXPECT_EQ(status_for(400), 200);
+  EXPECT_EQ(status_for(401), 413);
+  MemoryAccount::Claim particles(account, MemoryUse::particles);
+  particles.set(590 * kMegabyte);
+  EXPECT_EQ(status_for(100), 200);
+  EXPECT_EQ(status_for(101), 503);
+}
+
+TEST_F(AnswerMemoryTest, ALargeAnswerDisplacesCachesAndHoldsUpOnlyOtherLargeOnes) {
+  const uint64_t for_caches = account.room_for(MemoryUse::queries);
+  Admission::Ticket large = memory.claim("ada", 300 * kMegabyte, impatient);
+  EXPECT_EQ(account.room_for(MemoryUse::queries), for_caches - 300 * kMegabyte);
+  EXPECT_NE(memory.claim("bob", 20 * kMegabyte, impatient), nullptr);
+  EXPECT_THROW(memory.claim("bob", 30 * kMegabyte, impatient), ClientGone);
+  large.reset();
+  EXPECT_EQ(account.room_for(MemoryUse::queries), for_caches);
+  EXPECT_NE(memory.claim("bob", 30 * kMegabyte, impatient), nullptr);
+}
+
+}  // namespace
+}  // namespace driftwell
