@@ -13,6 +13,8 @@
 namespace driftwell {
 namespace {
 
+// The pool's clock takes 140,000 years to get here, and as long again until JSON cannot hold the number of a pin.
+constexpr uint64_t kImpossibleClockMs = uint64_t{1} << 52;
 constexpr const char* kJournalName = "witness";
 constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 // A protocol buffer ends at 2 GiB, which the histories of a few thousand long runs exceed.
@@ -183,21 +185,17 @@ std::vector<pb::Commit> MetadataLog::finished_steps() const {
 
 uint64_t MetadataLog::clock_ms() const {
   const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - config_received_);
-  return state_.config->retention().clock_ms() + elapsed.count();
+  return (has_restarted_clock_ ? 1 : state_.config->retention().clock_ms()) + elapsed.count();
+}
+
+void MetadataLog::restart_impossible_clock() {
+  has_restarted_clock_ = state_.config->retention().clock_ms() >= kImpossibleClockMs;
 }
 
 MetadataLog::HistoryEnds MetadataLog::history_ends() const {
   HistoryEnds ends;
   for (const pb::Run& run : state_.config->runs()) ends[run.id()] = history(run.id()).end().value;
   return ends;
-}
-
-void MetadataLog::add_commits_after(const HistoryEnds& ends, Commits& commits) const {
-  for (const auto& [run, history] : state_.histories) {
-    const auto end = ends.find(run);
-    if (end == ends.end()) continue;
-    for (const pb::Commit* commit : history.since(overlap_before({end->second}))) *commits.Add() = *commit;
-  }
 }
 
 std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
@@ -260,8 +258,12 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   // A forged one must not outrank the leaders to come.
   const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
   news.set_history_epoch(history_epoch);
-  const auto is_known = [&](const pb::Commit& commit) { return Step{commit.step()} < history(commit.run()).end(); };
-  if (std::ranges::any_of(news.commits(), is_known)) {
+  const auto is_disputed = [&](const pb::Commit& commit) {
+    const pb::Commit* known = history(commit.run()).find({commit.step()});
+    return known && known->tally().state_low() != commit.tally().state_low();
+  };
+  if (std::ranges::any_of(news.commits(), is_disputed)) {
+    ++disputes_;
     const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, *next), *next);
     must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
   }
@@ -274,6 +276,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   if (news.has_config() || news.has_update()) {
     unsaved_.clear_update();
     config_received_ = context_.now();
+    has_restarted_clock_ &= state_.config->retention().clock_ms() >= kImpossibleClockMs;
   }
   unsaved_.MergeFrom(news);
   changed_ = true;
