@@ -222,20 +222,18 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
-- [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
-- [`bound` and `groups` can lose much of a merging galaxy's mass in single steps (open)](bug-unbinding-runs-away.md)
+- [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
+- [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
+- [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
 - [A new leader gives the snapshots of absent servers a third copy (open)](bug-new-leader-makes-third-copies.md)
 - [`remove` can refuse a dead server for a snapshot that it does not have (open)](bug-remove-doubts-without-need.md)
 - [Repair can take a crowded disk beyond 85% (open)](bug-repair-can-pass-its-limit.md)
-- [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
-- [Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)](bug-forces-below-the-rounding.md)
-- [The forces of a run with substeps cannot be checked](bug-forces-unchecked-with-substeps.md)
+- [The forces of a large run with substeps cannot be checked](bug-forces-unchecked-with-substeps.md)
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
@@ -244,7 +242,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
-- [The potentials of millions of particles take minutes (open)](bug-many-potentials-are-slow.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)

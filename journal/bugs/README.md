@@ -92,6 +92,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](invented-pins-and-reports.md)
 - [Invented slices made a step unreadable for good](invented-slices-hide-a-step.md)
 - [The pool went on committing forces that it knew to be wrong](known-wrong-forces-go-on.md)
+- [A model that had only its step 0 at a revocation got no mark](lone-step-0-had-no-mark.md)
 - [A member could delete a run with a replacement](member-deletes-a-run.md)
 - [Mending a paused run dropped true steps whose commits had been thinned out](mending-drops-thinned-true-steps.md)
 - [An honest server stayed on probation after an attack](probation-never-ends.md)
@@ -223,6 +224,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [A branch got its grandparent's physics](branch-got-its-grandparents-physics.md)
 - [While `delete` waited for a replacement's snapshots, the old run was replaced](delete-let-the-old-run-be-replaced.md)
+- [Deleting a side run could end the epoch of all runs](deleted-side-run-ended-the-epoch.md)
 - [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
 - [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)
@@ -364,7 +366,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` missed a diffuse satellite near its host's centre](centres-missed-a-diffuse-satellite.md)
 - [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
+- [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
@@ -373,6 +377,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Some saved files did not show that their step is not sound](doubt-was-missing-from-some-files.md)
 - [A server with a fast clock brought a deleted series back](fast-clock-revived-a-series.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
+- [`groups` listed patches of cold discs](groups-listed-patches-of-discs.md)
+- [`groups` missed most of the stars about close black holes](groups-missed-close-black-holes.md)
+- [`groups` cut a galaxy in two, or gave it to its partner](groups-split-or-lost-a-galaxy.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
 - [A host took the ID of its finely sampled satellite](host-took-its-satellites-id.md)
@@ -397,6 +404,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
 - [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
 - [Series were accepted without room](series-accepted-without-room.md)
+- [A series mixed two meanings of its numbers, or waited for a step that would not come](series-across-units-or-past-the-end.md)
 - [The deletion of a replaced run's series named another run](series-deletion-named-another-run.md)
 - [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
 - [A series that had just been replayed never became whole after a revocation](series-hung-after-a-revocation.md)
@@ -416,6 +424,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The guide's formula for a step's time left out the substeps](time-of-a-step-with-substeps.md)
 - [A few tokens took a server far beyond its `--memory`](tokens-exceed-memory.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
+- [`bound` and `groups` lost much of a merging galaxy's mass in single steps](unbinding-ran-away.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
 - [A bound satellite on a wide orbit had no host](wide-satellite-had-no-host.md)
 
@@ -497,6 +506,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
 - [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)
 - [`revoke token` said that a token did not exist, and left it in force](revocation-refused-by-an-old-view.md)
+- [A browser's exception for a server's certificate lapsed](browser-exceptions-lapse.md)
+- [Python gave up at once if no server had answered yet](python-gave-up-before-its-patience.md)
 - [A revoked server got tokens again under a new name](revoked-server-renames-itself.md)
 - [A revoked server could enrol again under another name](revoked-server-returns-by-its-invitation.md)
 - [A server that was cut off went on serving a revoked token](revoked-token-on-a-cut-off-server.md)
@@ -554,9 +565,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
+- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
 - [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
+- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
+- [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
 - [Forces that cancel missed their accuracy](forces-that-cancel.md)
 - [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)
@@ -566,6 +580,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
 - [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
 - [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
+- [The cost of many potentials grew as the square of their number](many-potentials-are-slow.md)
+- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
 - [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
@@ -608,6 +624,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server of a small, fast run took seconds to restart](slow-restart-of-a-small-run.md)
 - [A step in doubt was exported and served with no mark](step-in-doubt-had-no-mark.md)
 - [A branch with other units gave its parent's steps wrong physical values](units-of-a-branchs-shared-steps.md)
+- [A branch from an inherited step could not turn off hole substeps](inherited-recoil-refused-a-branch.md)
+- [A branch of a backward branch forgot that its time step was a default](reversed-default-step-lost-its-guard.md)
+- [The page's energy error counted a change of physics once a parent was deleted](energy-error-after-a-deleted-parent.md)
 - [A copy with an unreadable sector counted as sound](unreadable-sector.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](waiting-branch-refuses-its-past.md)
