@@ -283,11 +283,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The snapshots of a submitter's deleted runs counted as nothing](deleted-runs-snapshots-were-free.md)
 - [The snapshots of a deleted run were lost in ordinary upkeep](deleted-runs-snapshots-were-lost.md)
 - [`delete` ended a local pool, and deleted nothing](deletion-ended-a-local-pool.md)
+- [`delete` said nothing of the snapshots that were skipped while it waited](deletion-ignored-skipped-snapshots.md)
 - [`delete` failed if the run was replaced while it waited](deletion-lost-to-a-replacement.md)
 - [A download could mix files of two writings of one snapshot](download-mixed-two-writings.md)
 - [A lost snapshot of an earlier period was not missed](earlier-periods-snapshots-were-not-missed.md)
 - [A failed rename destroyed both the old and the new split snapshot](failed-rename-destroyed-a-split-snapshot.md)
 - [`driftwell_disk_free_bytes` counted snapshots as free](free-space-metric-ignored-snapshots.md)
+- [A guest's old files counted as copies of snapshots](guests-old-files-counted-as-copies.md)
 - [One hung server stopped all snapshots for 5 s a run](hung-server-stopped-snapshots.md)
 - [A hung `--snapshot-dir` blocked HDF5 answers, and held up the snapshots](hung-snapshot-folder-blocked-answers.md)
 - [`leave` made no second copies of snapshots](leave-made-no-second-copies-of-snapshots.md)
@@ -317,6 +319,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
 - [A submitter's tiny snapshots took forty times its `--disk`](tiny-snapshots-passed-a-submitters-disk.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
+- [One dead disk and a plain `delete` lost a snapshot](writer-died-before-its-file-was-copied.md)
 
 ## Commits and digests
 

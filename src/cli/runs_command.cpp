@@ -106,16 +106,22 @@ void withdraw_replacements(RemotePool& pool, const std::vector<ListedRun>& unwan
   }
 }
 
-bool has_pending_snapshots(RemotePool& pool, RunId run) try {
-  const std::string listing = fmt::format("/v1/runs/{}/snapshots", run_id_text(run));
-  return Json::parse(pool.request("GET", listing).body).at("pending").get<bool>();
+struct SnapshotProgress {
+  bool is_pending = false;
+  std::set<uint64_t> missing;
+};
+
+SnapshotProgress progress_of_snapshots(RemotePool& pool, RunId run) try {
+  const Json listing = Json::parse(pool.request("GET", fmt::format("/v1/runs/{}/snapshots", run_id_text(run))).body);
+  return {listing.at("pending").get<bool>(), listing.value("missing_steps", std::set<uint64_t>())};
 } catch (const InputError&) {
-  return false;  // It has been replaced or deleted meanwhile. Any other refusal also meets the deletion.
+  return {};  // It has been replaced or deleted meanwhile. Any other refusal also meets the deletion.
 }
 
 // The leader deletes no run that still owes snapshots. So the run is stopped, and gets the time to write them. None of
 // the `unwanted` runs, of which it is one, may replace another meanwhile.
 std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, const std::vector<ListedRun>& unwanted) {
+  std::set<uint64_t> missing_before;
   for (bool is_first = true;; is_first = false) {
     try {
       return delete_for_good(pool, run.id);
@@ -129,9 +135,19 @@ std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, c
     }
     if (is_first)
       spdlog::info("run {} {}, so this waits for them; --force would give them up", run.name, kSnapshotsAreDue);
+    SnapshotProgress progress = progress_of_snapshots(pool, run.id);
+    if (is_first) missing_before = progress.missing;
     do {
       std::this_thread::sleep_for(std::chrono::seconds(1));
-    } while (has_pending_snapshots(pool, run.id));
+      progress = progress_of_snapshots(pool, run.id);
+    } while (progress.is_pending);
+    std::erase_if(progress.missing, [&](uint64_t step) { return missing_before.contains(step); });
+    if (!progress.missing.empty()) {
+      throw Error(
+          "run {} was not deleted, since {} of its snapshots were skipped or went missing meanwhile, from step {} on. "
+          "`driftwell status` says why. Export the steps that you need, and then delete it again",
+          run.name, progress.missing.size(), *progress.missing.begin());
+    }
   }
 }
 

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -83,6 +84,42 @@ def test_a_deleted_runs_files_are_copied_again_after_a_loss(tmp_path):
         delete_the_run(labs)
         shutil.rmtree(holders(labs)[min(names)][0].parent)
         wait_until(lambda: with_two_copies(labs) == names, "the copies", 40)
+
+
+def test_the_files_of_a_member_that_is_now_a_guest_count_as_no_copies(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        write_snapshots(labs)
+        former = labs.servers.pop("d")  # The others are seeds, and cannot be guests.
+        name = min(former.dir.glob("snapshots/*/snapshot_*.hdf5")).name
+        former.kill()
+        labs.operate("remove", former.name)
+        labs.launch(former.name, [*former.command, "--guest"], former.name)
+        wait_until(lambda: labs.request_succeeds(former.name, "/v1/runs?current=1"), "the guest to join")
+
+        def on_members():
+            return [path for path in holders(labs)[name] if server_of(path) != former.name]
+
+        shutil.rmtree(on_members()[0].parent)
+        wait_until(lambda: len(on_members()) == 2, "a second copy on a member", 60)
+
+
+def test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        victim, slow = sorted(set(labs.servers) - {status_of(labs)["leader"]})
+        labs.servers[slow].kill()
+        hung = with_file_faults(tmp_path, HUNG_FOLDER="/snapshots/run-", HUNG_UNTIL=tmp_path / "released")
+        with mock.patch.dict(os.environ, hung):
+            labs.launch(slow, labs.servers[slow].command, slow)
+        wait_until(lambda: labs.request_succeeds(slow, "/v1/runs?current=1"), "its return")
+        labs.wait_for_members(*labs.servers)
+        labs.operate("submit", "--ic", "plummer:n=6000", "--name", "a", "--steps", 0, "--snapshot-every", 1)
+        wait_until(lambda: list(labs.servers[victim].dir.glob("snapshots/*/.*.receipt"))
+                   and list(labs.servers[slow].dir.glob("snapshots/*/.*.partial")), "one file, and a hung one")
+        time.sleep(1)  # For the first writer's answer to reach the leader.
+        labs.servers.pop(victim).kill()
+        release_the_snapshots(tmp_path)
+        listing = wait_until(lambda: not (found := get_json(labs, "/v1/snapshots"))["pending"] and found, "its end")
+        assert listing["files"] and not listing["missing_steps"]
 
 
 def test_a_server_that_is_down_is_not_removed_with_the_last_copy_of_a_deleted_runs_file(tmp_path):
@@ -255,15 +292,27 @@ def test_a_run_that_is_replaced_while_its_deletion_waits_goes_for_good(start_poo
     assert old not in listing.stdout + listing.stderr
 
 
+def test_a_deletion_fails_if_the_snapshots_that_it_waits_for_are_skipped(start_pool, tmp_path):
+    hung = with_file_faults(tmp_path, HUNG_FOLDER="/snapshots/run-", HUNG_UNTIL=tmp_path / "released")
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 1, "--snapshot-every", 1, "--stay", env=hung))
+    runs.pool.wait_for_step(1)
+    with waiting_deletion(runs.pool, "a", status=1):
+        time.sleep(2)
+        (runs.pool.dir / "snapshots").rename(tmp_path / "away")
+        (runs.pool.dir / "snapshots").touch()  # Nothing can be written below a file.
+        release_the_snapshots(tmp_path)
+    assert "a" in runs.listed()
+
+
 @contextlib.contextmanager
-def waiting_deletion(pool, name):
-    """Gives a `driftwell delete` that waits for snapshots. It must succeed once the block has ended."""
+def waiting_deletion(pool, name, status=0):
+    """Gives a `driftwell delete` that waits for snapshots. It must end with that status once the block has."""
     with subprocess.Popen([BINARY, "delete", "--pool", pool.dir, name], stderr=subprocess.PIPE, text=True) as process:
         try:
             assert any("waits for them" in line for line in process.stderr)
             yield process
             process.send_signal(signal.SIGCONT)
-            assert process.wait(TIMEOUT_S) == 0, process.stderr.read()
+            assert process.wait(TIMEOUT_S) == status, process.stderr.read()
         finally:
             process.kill()
 

@@ -143,16 +143,19 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   try {
     write_step({run.id(), due}, false, writing.failures_in_a_row);
     writing.lacks_room = false;
-    // Another member may have had some files replaced. A server that does not answer is no reason to write them again.
+    // Another member may have had some files replaced, and a writer may die before its file has been copied.
     const PoolView now = pool_.watch.view()->for_run(run.id());
     SnapshotListing written = ask_for_files(pool_.engine, now, Audience::working, due);
-    if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
-      if (handover_.add_copies(run.id(), written, files_in_one_lab(written.files[due], *now.config)))
-        written = copy_step(run.id(), due);
+    const auto is_whole = [&] { return now.run().id() == 0 || !whole_files(now, due, written.files[due]).empty(); };
+    if (is_whole() && handover_.add_copies(run.id(), written, files_in_one_lab(written.files[due], *now.config)))
+      written = copy_step(run.id(), due);
+    if (is_whole()) {
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
       ++census.snapshots[run.id()];
       census.add_files(run.id(), written);
       if (!census.is_complete && needs_no_listing_to_count(now)) next_look_ = {};
+    } else if (!written.silent.empty()) {
+      throw Error("a writer of step {} has fallen silent before its file was copied", due.value);
     } else if (++writing.failures_in_a_row < kRounds) {
       throw Error("the files of step {} do not add up to its commit", due.value);
     } else {

@@ -51,7 +51,8 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   task.set_lists_one_step(only_step.has_value());
   SnapshotListing listing{.silent = silent};
   pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, audience), purpose, listing.silent);
-  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members_of(view));
+  const std::set<ServerId> members = members_of(view);
+  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members);
   // Of two copies of a file, clients are sent to the later one.
   const std::set<ServerId> departing = departing_members(*view.config);
   std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
@@ -61,7 +62,7 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
       listing.taken_away.insert(step_of_snapshot(gone));
       listing.left_receipts[step_of_snapshot(gone)].emplace_back(file).set_name(gone);
     }
-    if (!is_snapshot_name(file.name()) || find_member(*view.config, file.server()) == nullptr) continue;
+    if (!is_snapshot_name(file.name()) || !members.contains(file.server())) continue;
     const Step step = step_of_snapshot(file.name());
     listing.files[step].push_back(std::move(file));
   }
@@ -111,7 +112,8 @@ bool lacks_a_snapshot(const PoolView& view, const SnapshotListing& listing) {
 std::set<ServerId> members_of(const PoolView& view) {
   std::set<ServerId> members;
   for (const pb::MemberEntry& member : view.config->members()) {
-    if (!member.server().is_guest()) members.insert(server_id(member.server().name()));  // A guest has no files.
+    // A guest may have files from its time as a member, but can vanish with them.
+    if (!member.server().is_guest()) members.insert(server_id(member.server().name()));
   }
   return members;
 }
