@@ -229,10 +229,10 @@ void Leader::tick(bool was_paused) {
   audits_.tick();
   transfer_.review_own_bar();
 
-  if (!coordinator() || !in_epoch()) return;
+  if (!in_epoch()) return;
   transfer_.review_own_speed();
   faults_.review_stragglers();
-  if (!coordinator()->replaying()) replicator().set_alert("recomputing", "");
+  if (coordinator() && !coordinator()->replaying()) replicator().set_alert("recomputing", "");
 }
 
 }  // namespace driftwell

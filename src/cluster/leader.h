@@ -23,7 +23,7 @@ class Leader final : private Leadership {
     Polls& polls;
     RetentionWindow& retention_window;
     OwnSpeed& own_speed;
-    const StepPace& step_pace;
+    const PoolPace& step_pace;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;

@@ -32,7 +32,8 @@ void Member::tick() {
   leader_client_.tick(leader());
   roles_.end_lapsed_trust();
   if (!roles_.is(MemberRole::dismissed)) {
-    step_pace_.observe(metadata_.history(), now);
+    step_pace_.observe(metadata_.history(), metadata_.histories(), session() ? session()->runs() : PoolPace::Runs(),
+                       now);
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
     store_worker_.tick();
@@ -42,7 +43,7 @@ void Member::tick() {
     if (session()) session()->tick(was_paused);
     if (roles_.leader()) roles_.leader()->tick(was_paused);
     own_speed_.tick();
-    own_delays_.tick(following().value_or(VoterState::Following{}));
+    own_delays_.tick(following().value_or(VoterState::Following{}), session() ? session()->busy_s() : 0);
     if (roles_.leader() && roles_.in_open_epoch() && session()->confirmed()) {
       forks_.call_roll(*session()->plan(), [this] { return join_request().node_status(); });
     }

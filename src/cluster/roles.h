@@ -32,7 +32,7 @@ class Roles {
     const ViewPublisher& publisher;
     RetentionWindow& retention_window;
     OwnSpeed& own_speed;
-    const StepPace& step_pace;
+    const PoolPace& step_pace;
   };
   explicit Roles(Parts parts) : parts_(parts) {}
 

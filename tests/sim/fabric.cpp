@@ -120,6 +120,7 @@ void Fabric::mend_all() {
   cuts_.clear();
   cuts_by_link_.clear();
   lossy_links_.clear();
+  lags_.clear();
 }
 
 void Fabric::set_loss(const std::set<ServerId>& side, const std::set<ServerId>& other_side, double share) {
@@ -167,7 +168,9 @@ Instant Fabric::departure_despite_losses(ServerId from, ServerId to, size_t byte
 bool Fabric::passes(ServerId from, ServerId to) const { return !cuts_by_link_.contains(link(from, to)); }
 
 Duration Fabric::latency(ServerId from, ServerId to) {
-  return timeline_.chance.skewed(50us, 3ms) + (sites_.at(from).lab == sites_.at(to).lab ? Duration{} : between_labs_);
+  const std::string &one = sites_.at(from).lab, &other = sites_.at(to).lab;
+  const auto lag_of = [&](const std::string& lab) { return lags_.contains(lab) ? lags_.at(lab) : Duration{}; };
+  return timeline_.chance.skewed(50us, 3ms) + (one == other ? Duration{} : between_labs_ + lag_of(one) + lag_of(other));
 }
 
 }  // namespace driftwell::sim

@@ -72,6 +72,8 @@ class Fabric {
   // TCP hides lost packets, but each loss stalls the connection until a retransmission gets through. This makes the
   // links between the two sides lose that share of their packets, in both directions. A share of 0 ends it.
   void set_loss(const std::set<ServerId>& side, const std::set<ServerId>& other_side, double share);
+  // Every packet between this lab and another takes so much longer.
+  void set_lag(const std::string& lab, Duration lag) { lags_[lab] = lag; }
   bool passes(ServerId from, ServerId to) const;
   Duration latency(ServerId from, ServerId to);
   void arrive(ServerId from, ServerId to, Lane lane, Packet packet);
@@ -109,6 +111,7 @@ class Fabric {
   std::map<uint64_t, Cut> cuts_;
   absl::flat_hash_map<uint64_t, int> cuts_by_link_;
   absl::flat_hash_map<uint64_t, LossyLink> lossy_links_;
+  std::map<std::string, Duration> lags_;
   uint64_t next_handle_ = 0;
 };
 

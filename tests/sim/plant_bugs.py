@@ -230,7 +230,16 @@ BUGS = {
     "repeated-order-acts-again": [
         ("cluster/driver/command_runner.cpp", "outcome_of(lead_.config(), verdict.order)", "outcome_of(lead_.config(), 0)"),
     ],
-    "side-runs-not-watched": [("cluster/driver/fault_review.cpp", "stint.pace.overdue(now) >= limit", "false")],
+    "side-runs-not-watched": [("cluster/driver/fault_review.cpp", "pace_of(stint).overdue(now) >= limit", "false")],
+    "links-not-judged-by-side-runs": [
+        ("cluster/driver/fault_review.cpp", "lead_.has_a_pace()", "lead_.stepping()"),
+    ],
+    "stragglers-only-in-the-active-run": [
+        ("cluster/driver/session.cpp", "stint != 0 && !parts_.step_pace.is_set_by_side_runs()", "stint != 0"),
+    ],
+    "leader-not-judged-by-side-runs": [
+        ("cluster/driver/lead_transfer.cpp", "lead_.has_a_pace()", "lead_.stepping()"),
+    ],
     "repair-reserves-no-room": [("cluster/repair/repair_plan.cpp", "ordered_bytes_[target] += bytes_on_disk(slice);", "")],
     "cold-starts-without-a-bound": [("cluster/consensus/cold_starts.cpp", "starts.size() > caps.cold_starts", "false")],
     "guests-saved-as-seeds": [
@@ -283,6 +292,9 @@ FLAGS = {
     "digests-not-fetched": "--small-caps",
     "repeated-order-acts-again": "--retries",
     "side-runs-not-watched": "--staged hang-under-a-side-run",
+    "links-not-judged-by-side-runs": "--staged slow-lab-under-a-side-run --servers 8 --particles 200",
+    "stragglers-only-in-the-active-run": "--staged straggler-under-a-side-run --servers 8 --particles 200",
+    "leader-not-judged-by-side-runs": "--staged slow-leader-under-a-side-run --servers 16 --particles 200",
     "repair-reserves-no-room": "--staged loss-among-crowded-disks --servers 3 --particles 1000",
     "cold-starts-without-a-bound": "--small-caps",
     "guests-saved-as-seeds": "--saved-seeds",

@@ -13,6 +13,7 @@
 #include "store/wire.h"
 #include "tests/sim/consensus_situations.h"
 #include "tests/sim/guest_situations.h"
+#include "tests/sim/side_run_situations.h"
 
 namespace driftwell::sim {
 namespace {
@@ -30,6 +31,9 @@ class Stage : Actors {
   void crash_during_a_wave_of_joins() { sim::crash_during_a_wave_of_joins(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
+  void lag_a_lab_under_a_side_run() { sim::lag_a_lab_under_a_side_run(*this); }
+  void slow_a_worker_under_a_side_run() { sim::slow_a_worker_under_a_side_run(*this); }
+  void slow_the_leader_under_a_side_run() { sim::slow_the_leader_under_a_side_run(*this); }
 
   // Both holders of a kept step fall silent again and again, so that they rest for ever longer before they may work.
   // They answer polls while they rest, and so the step must never be called lost.
@@ -1690,6 +1694,14 @@ void give_one_lab_a_single_server(Scenario& scenario) {
   scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));
 }
 
+// The particles weigh so much that every server gets some of a side run's.
+void set_up_for_a_lone_side_run(Scenario& scenario) {
+  form_four_labs(scenario);
+  scenario.between_labs = 20ms;
+  scenario.particle_weight = 100'000;
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::adaptive));
+}
+
 void make_short_steps(Scenario& scenario) {
   set_up_labs(scenario, 4, 1);
   keep_only_recent_steps(scenario);
@@ -1743,6 +1755,9 @@ const std::map<std::string, Situation>& situations() {
       {"recheck-after-an-audit", {&Stage::recheck_after_an_audit}},
       {"abandoned-dispute", {&Stage::abandon_a_dispute}},
       {"hang-under-a-side-run", {&Stage::hang_under_a_side_run, keep_true_time}},
+      {"slow-lab-under-a-side-run", {&Stage::lag_a_lab_under_a_side_run, set_up_for_a_lone_side_run}},
+      {"straggler-under-a-side-run", {&Stage::slow_a_worker_under_a_side_run, set_up_for_a_lone_side_run}},
+      {"slow-leader-under-a-side-run", {&Stage::slow_the_leader_under_a_side_run, set_up_for_a_lone_side_run}},
       {"side-run-with-three-copies", {&Stage::keep_three_copies_of_a_side_run, give_one_lab_a_single_server}},
       {"disturbed-dispute", {&Stage::disturb_a_dispute}},
       {"removal-after-a-return", {&Stage::repeat_removal_after_a_return}},

@@ -23,8 +23,9 @@ void FailureReports::make(pb::FailureReport failure_report) {
   entry->second = call(std::move(failure_report));
 }
 
-void FailureReports::mention_overdue(Step step) {
+void FailureReports::mention_overdue(uint32_t stint, Step step) {
   pb::FailureReport failure_report;
+  failure_report.set_stint(stint);
   failure_report.set_step(step.value);
   failure_report.set_overdue(true);
   overdue_ = call(std::move(failure_report));

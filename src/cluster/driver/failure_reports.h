@@ -15,7 +15,7 @@ class FailureReports {
   // Delivers the report reliably, unless one of the same kind has been made about its stint before.
   void make(pb::FailureReport failure_report);
   // Says that this server has turned slow in a step.
-  void mention_overdue(Step step);
+  void mention_overdue(uint32_t stint, Step step);
   // Call this at every tick. Delays come and go, so the present ones are simply sent again every so often.
   void report_delays(const pb::Delays& delays);
   // Whether the epoch has long been stuck here, and the leader has done nothing about it.

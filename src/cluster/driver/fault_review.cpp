@@ -25,7 +25,10 @@ void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_r
   } else if (failure_report.has_no_room_for() && stint) {
     overflow(name, failure_report.no_room_for(), *stint);
   } else if (failure_report.has_overdue()) {
-    lead_.epoch()->stragglers.add(from, {failure_report.step()}, context_.now());
+    if (!stint) return;
+    lead_.epoch()
+        ->stints.at(stint->coordinator->start().run)
+        .stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
     const Setback setback{failure_report.is_of_run() ? Setback::Kind::error : Setback::Kind::passing,
                           quote_briefly(failure_report.stuck()), name};
@@ -64,15 +67,34 @@ void FaultReview::take(const net::Path& path, pb::Delays delays) {
 
 // A server that has just lost much of its CPU time is slow to handle messages, until the balancer has relieved it.
 bool FaultReview::lacks_cpu(ServerId server) const {
-  const bool is_very_slow = lead_.coordinator() && lead_.coordinator()->latest().very_slow.contains(server);
   const bool is_fresh = context_.now() - lead_.epoch()->opened < health::kEvidenceLasts * context_.suspicion_timeout;
-  return overwork_.is_swamped(server, context_.now()) || (is_fresh && is_very_slow);
+  return overwork_.is_swamped(server, context_.now()) || (is_fresh && lead_.is_very_slow(server));
+}
+
+StepPace FaultReview::pace_of(const Stint& stint) const {
+  return stint.number == 0U ? step_pace_.of_active_run() : step_pace_.of_side_run(stint.coordinator->start().run);
+}
+
+bool FaultReview::holds_for_a_pace_setter(const std::function<bool(const Stint&)>& holds) const {
+  return std::ranges::any_of(lead_.epoch()->stints, [&](const auto& entry) {
+    return lead_.sets_the_pace(entry.second) && holds(entry.second);
+  });
 }
 
 // Whether a step that was computed in this epoch has been committed.
 bool FaultReview::has_advanced() const {
-  const std::optional<Version>& committed = lead_.replicator().committed_version();
-  return committed && committed->epoch == lead_.number();
+  return holds_for_a_pace_setter([&](const Stint& stint) {
+    const std::optional<Version> committed = lead_.replicator().committed_version(stint.coordinator->start().run);
+    return committed && committed->epoch == lead_.number();
+  });
+}
+
+bool FaultReview::would_fit_without(RunId run, std::set<ServerId> servers) const {
+  servers.merge(workers_.draining_among(lead_.participants()));
+  const uint64_t beside = run == lead_.epoch()->run
+                              ? 0
+                              : particles_of(lead_.config(), metadata_.histories(), *find_run(lead_.config(), run));
+  return lack_of_memory(lead_.epoch()->recovery_point.particles + beside, lead_.participants(), servers).empty();
 }
 
 void FaultReview::review_health() {
@@ -87,24 +109,37 @@ void FaultReview::review_health() {
   }
   // A relief sends whole slices to new holders. If that holds up the pool as well, whole slices are slow on any link,
   // and each further relief would only begin them anew. Their delays are then held against nobody.
-  const bool is_filling = lead_.stepping() && lead_.coordinator()->is_filling();
+  const bool is_filling = holds_for_a_pace_setter([](const Stint& stint) { return stint.coordinator->is_filling(); });
   const bool is_excused = is_filling && now < fills_are_slow_until_;
-  if (is_excused && step_pace_.overdue(now) > times(health::kDelayWorthARecovery, context_.suspicion_timeout))
-    fills_are_slow_until_ = now + health::kSlowFillsRemembered;
+  const auto fills_slowly = [&](const Stint& stint) {
+    return stint.coordinator->is_filling() &&
+           pace_of(stint).overdue(now) > times(health::kDelayWorthARecovery, context_.suspicion_timeout);
+  };
+  if (is_excused && holds_for_a_pace_setter(fills_slowly)) fills_are_slow_until_ = now + health::kSlowFillsRemembered;
   const auto can_spare = [&](const std::set<ServerId>& servers) {
     if (has_relieved_in_vain_ || slow_links_.are_many_slow(lead_.participants().size(), now)) {
       if (is_filling) fills_are_slow_until_ = now + health::kSlowFillsRemembered;
       return false;
     }
+    // A new epoch takes back whomever the active run needs, but it does not ask what a side run needs.
+    const auto is_side_run_in_need = [&](const Stint& stint) {
+      return stint.number != 0U &&
+             (!would_fit_without(stint.coordinator->start().run, servers) ||
+              std::ranges::any_of(servers, [&](ServerId id) { return may_have_an_only_copy(id); }));
+    };
+    if (holds_for_a_pace_setter(is_side_run_in_need)) return false;
     // Those who were relieved before and are here all the same were needed for their slices. Until a step has been
     // committed without that need, a new epoch would only take them again.
     const auto was_needed = [&](ServerId id) { return lead_.participant(id) && !health_.eligibility().may_work(id); };
     return are_enough(lead_.config(), lead_.participants(), servers) &&
            (has_advanced() || std::none_of(servers.begin(), servers.end(), was_needed));
   };
-  const bool is_late = step_pace_.is_kept_waiting(now, lead_.epoch()->opened, overwork_.delay(now));
+  const bool is_late = holds_for_a_pace_setter([&](const Stint& stint) {
+    const bool is_throttled = stint.number != 0U && stint.coordinator->quiet();
+    return !is_throttled && pace_of(stint).is_kept_waiting(now, lead_.epoch()->opened, overwork_.delay(now));
+  });
   if (const auto verdict =
-          health_.tick(is_late, lead_.stepping() && !is_excused ? can_spare : HealthMonitor::CanSpare(),
+          health_.tick(is_late, lead_.has_a_pace() && !is_excused ? can_spare : HealthMonitor::CanSpare(),
                        step_pace_.usual().value_or(Duration{}))) {
     has_relieved_in_vain_ = true;
     lead_.reopen(verdict->why, verdict->suspected);
@@ -112,16 +147,20 @@ void FaultReview::review_health() {
 }
 
 void FaultReview::review_stragglers() {
-  const std::set<ServerId> slow =
-      lead_.epoch()->stragglers.take(context_.now(), lead_.coordinator()->observed(), lead_.participants().size());
-  const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
-  if (slow.empty() || !lead_.stepping() || active_run(lead_.config()).balance_mode() != adaptive) return;
-  context_.event("step taken from a straggler");
-  lead_.epoch()->held_up = true;
-  context_.executor.submit(
-      Queue::plan, [planner = lead_.find_stint(0)->planner, slow] { planner->slowed(slow); }, [] {});
-  const auto first = lead_.participant(*slow.begin());
-  lead_.reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
+  for (auto& [run, stint] : lead_.epoch()->stints) {
+    if (!stint.coordinator) continue;
+    const size_t workers = stint.number == 0U ? lead_.participants().size() : stint.workers.size();
+    const std::set<ServerId> slow = stint.stragglers.take(context_.now(), stint.coordinator->observed(), workers);
+    if (slow.empty() || !lead_.sets_the_pace(stint)) continue;
+    if (find_run(lead_.config(), run)->balance_mode() != static_cast<uint32_t>(BalanceMode::adaptive)) continue;
+    context_.event("step taken from a straggler");
+    lead_.epoch()->held_up = true;
+    context_.executor.submit(
+        Queue::plan, [planner = stint.planner, slow] { planner->slowed(slow); }, [] {});
+    const auto first = lead_.participant(*slow.begin());
+    const std::string who = slow.size() == 1 && first ? first->server().name() : "some servers";
+    return runs_.set_back(stint, {Setback::Kind::passing, who + " turned very slow"});
+  }
 }
 
 // Until a stint's start is committed, its slices may lack their second copies. A model's step 0 has none at first.
@@ -141,9 +180,10 @@ std::vector<RunId> FaultReview::runs_held_up(ServerId server, Duration limit) co
   for (const auto& [run, stint] : lead_.epoch()->stints) {
     const StepCoordinator* steps = stint.coordinator.get();
     const bool is_held_up =
-        stint.number == 0U ? lead_.steps_under_way() && step_pace_.overdue(now) - overwork_.delay(now, server) >= limit
-                           : steps && find_run(lead_.config(), run) && !steps->failing() && !steps->quiet() &&
-                                 stint.pace.overdue(now) >= limit;
+        stint.number == 0U
+            ? lead_.steps_under_way() && step_pace_.of_active_run().overdue(now) - overwork_.delay(now, server) >= limit
+            : steps && find_run(lead_.config(), run) && !steps->failing() && !steps->quiet() &&
+                  pace_of(stint).overdue(now) >= limit;
     if (is_held_up) runs.push_back(run);
   }
   return runs;
@@ -168,15 +208,7 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
   // If leaving out one server has not led to a stored step, leaving out the next will hardly do better.
   const bool was_in_vain = told_to_give_up_in_.value_or(lead_.number()) != lead_.number();
   if (was_in_vain || may_have_an_only_copy(server) || !are_enough(lead_.config(), participants, {server})) return;
-  std::set<ServerId> without = workers_.draining_among(participants);
-  without.insert(server);
-  const auto would_fit = [&](RunId run) {
-    const uint64_t beside = run == lead_.epoch()->run
-                                ? 0
-                                : particles_of(lead_.config(), metadata_.histories(), *find_run(lead_.config(), run));
-    return lack_of_memory(lead_.epoch()->recovery_point.particles + beside, participants, without).empty();
-  };
-  if (std::ranges::none_of(held_up, would_fit)) return;
+  if (std::ranges::none_of(held_up, [&](RunId run) { return would_fit_without(run, {server}); })) return;
   context_.event("blocked server told to give up");
   told_to_give_up_in_ = lead_.number();
   pb::Datagram datagram;

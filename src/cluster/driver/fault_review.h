@@ -14,7 +14,7 @@ class FaultReview {
  public:
   FaultReview(Context& context, const MetadataLog& metadata, Leadership& lead, const WorkerChoice& workers,
               RunDrivers& runs, AuditJudge& audits, HealthMonitor& health, SlowLinks& slow_links,
-              const StepPace& step_pace)
+              const PoolPace& step_pace)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
@@ -28,12 +28,14 @@ class FaultReview {
   void take(const net::Path& path, const pb::FailureReport& failure_report);
   void take(const net::Path& path, pb::Delays delays);
   void review_health();
-  // This needs a step coordinator.
   void review_stragglers();
 
  private:
   void review_block(ServerId server, const pb::Delays& report);
+  StepPace pace_of(const Stint& stint) const;  // It needs a coordinator.
+  bool holds_for_a_pace_setter(const std::function<bool(const Stint&)>& holds) const;
   bool has_advanced() const;
+  bool would_fit_without(RunId run, std::set<ServerId> servers) const;
   bool may_have_an_only_copy(ServerId server) const;
   std::vector<RunId> runs_held_up(ServerId server, Duration limit) const;
   bool lacks_cpu(ServerId server) const;
@@ -47,7 +49,7 @@ class FaultReview {
   AuditJudge& audits_;
   HealthMonitor& health_;
   SlowLinks& slow_links_;
-  const StepPace& step_pace_;
+  const PoolPace& step_pace_;
   Overwork overwork_;
   bool has_relieved_in_vain_ = false;        // No step has been stored since the last relief for delays.
   std::optional<Epoch> told_to_give_up_in_;  // Until a later epoch has stored a step.

@@ -11,11 +11,8 @@ void LeadTransfer::review_succession() {
   lead_.epoch()->next_succession_review = context_.now() + context_.options.timing.suspicion / 2;
   LogReplicator& replicator = lead_.replicator();
   if (replicator.config().runs().empty()) return;
-  const StepCoordinator* coordinator = lead_.coordinator();
   // A newcomer gets no append until a step with it has been committed, so it would not know of its turn.
-  const auto is_fit = [&](ServerId id) {
-    return !shunned(id) && replicator.reaches(id) && !(coordinator && coordinator->latest().very_slow.contains(id));
-  };
+  const auto is_fit = [&](ServerId id) { return !shunned(id) && replicator.reaches(id) && !lead_.is_very_slow(id); };
   if (auto revised = revise_succession(replicator.config(), context_.self, lead_.participants(), is_fit)) {
     context_.event("voters named");
     *replicator.amend().mutable_succession() = std::move(*revised);
@@ -35,10 +32,7 @@ void LeadTransfer::review_own_bar() {
 }
 
 void LeadTransfer::review_own_speed() {
-  if (!lead_.stepping() || context_.now() < next_cpu_probe_ ||
-      !lead_.coordinator()->latest().very_slow.contains(context_.self)) {
-    return;
-  }
+  if (!lead_.has_a_pace() || context_.now() < next_cpu_probe_ || !lead_.is_very_slow(context_.self)) return;
   next_cpu_probe_ = context_.now() + kCpuProbeRest * context_.suspicion_timeout;
   own_speed_.probe(lead_.epoch()->lifetime.guard([this] {
     if (!lead_.in_epoch()) return;
@@ -46,7 +40,9 @@ void LeadTransfer::review_own_speed() {
     if (yield_if_slow(lead_.participants(), lead_.number())) return lead_.retire();
     // If leading itself takes the core, it would take the successor's too.
     const bool has_cpu = context_.options.self.threads() <= 1 && !own_speed_.is_starved();
-    if (has_cpu || !own_speed_.detector().has_slowed()) return;
+    // Only the active run's work measures a server's speed.
+    const bool has_slowed = lead_.steps_under_way() ? own_speed_.detector().has_slowed() : own_speed_.is_starved();
+    if (has_cpu || !has_slowed) return;
     spdlog::warn("This server has turned very slow, and lets another lead");
     context_.event("slow leader stepped down");
     lead_.retire();

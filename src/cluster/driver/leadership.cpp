@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace driftwell {
+namespace {
+
+bool makes_new_steps(const StepCoordinator* coordinator) {
+  return coordinator && coordinator->wants_more_steps() && !coordinator->replaying() && !coordinator->held();
+}
+
+}  // namespace
 
 const pb::ClusterConfig& Leadership::config() const {
   return leader_epoch_ && leader_epoch_->replicator ? leader_epoch_->replicator->config() : *metadata_.config();
@@ -40,10 +47,23 @@ const pb::NodeStatus* Leadership::participant(ServerId server) const {
   return committed && committed->step > released->second.second ? nullptr : &released->second.first;
 }
 
-bool Leadership::stepping() const {
-  const StepCoordinator* coordinator = this->coordinator();
-  return coordinator && coordinator->wants_more_steps() && !coordinator->replaying() && !coordinator->held() &&
-         !leader_epoch_->winding_down;
+bool Leadership::stepping() const { return makes_new_steps(coordinator()) && !leader_epoch_->winding_down; }
+
+bool Leadership::sets_the_pace(const Stint& stint) const {
+  return makes_new_steps(stint.coordinator.get()) && !leader_epoch_->winding_down &&
+         (stint.number == 0U || !steps_under_way());
+}
+
+bool Leadership::has_a_pace() const {
+  return std::ranges::any_of(leader_epoch_->stints, [&](const auto& entry) { return sets_the_pace(entry.second); });
+}
+
+bool Leadership::is_very_slow(ServerId server) const {
+  return std::ranges::any_of(leader_epoch_->stints, [&](const auto& entry) {
+    const Stint& stint = entry.second;
+    return stint.coordinator && (stint.number == 0U || sets_the_pace(stint)) &&
+           stint.coordinator->latest().very_slow.contains(server);
+  });
 }
 
 bool Leadership::steps_under_way() const {

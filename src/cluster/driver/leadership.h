@@ -24,7 +24,7 @@ struct Stint {
   WorkerSet worker_set;        // As last chosen.
   Instant next_choice{};
   std::shared_ptr<Planner> planner;
-  StepPace pace;                                 // Of a side run.
+  Stragglers stragglers;
   std::set<ServerId> sole_holders;               // Of some slice of its start.
   std::optional<uint32_t> number;                // See pb::Message. Absent until its start has been found.
   std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced, or without steps.
@@ -49,8 +49,7 @@ struct LeaderEpoch {
   std::unique_ptr<LogReplicator> replicator;
   std::unique_ptr<StorageManager> storage;
   std::map<RunId, Stint> stints;
-  std::map<RunId, Step> planned_until;  // The last step that the ended stints of each run have planned.
-  Stragglers stragglers;
+  std::map<RunId, Step> planned_until;           // The last step that the ended stints of each run have planned.
   std::optional<Instant> holders_awaited_until;  // Then the lost slices are recomputed.
   Instant next_succession_review{};
   Instant opened{};
@@ -83,6 +82,11 @@ class Leadership {
   // Null unless the epoch depends on this server.
   const pb::NodeStatus* participant(ServerId server) const;
   bool stepping() const;
+  // Whether the servers and links are judged by this stint's steps. See PoolPace.
+  bool sets_the_pace(const Stint& stint) const;
+  bool has_a_pace() const;
+  // By the balancer of the active run, or of any stint that sets the pace.
+  bool is_very_slow(ServerId server) const;
   bool steps_under_way() const;
 
   // The epoch's first plan has been announced. This opens its log, calls `coordinate`, and then takes up commands.

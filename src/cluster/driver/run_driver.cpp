@@ -285,7 +285,6 @@ void RunDriver::drive(bool is_wanted) {
 
 // One step may take hours, so not every stint that has to end may finish it.
 void RunDriver::review_need(StepCoordinator& coordinator, bool is_wanted) {
-  stint().pace.observe(parts_.metadata.history(id_), context_.now());
   const std::string& submitter = run().submitter();
   const bool is_in_a_long_step =
       !submitter.empty() && !coordinator.quiet() && context_.now() - coordinator.last_progress() > kLongStep;

@@ -41,13 +41,6 @@ std::vector<ServerId> own_backups(const Layout& layout) {
   return backups;
 }
 
-// A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
-// epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
-// case.
-bool may_lack_cpu(const Context& context, const OwnSpeed& speed) {
-  return context.options.self.threads() > 1 || speed.has_lost_cpu();
-}
-
 }  // namespace
 
 Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
@@ -79,6 +72,20 @@ Instant Session::last_heard() const {
 
 std::shared_ptr<const Plan> Session::plan() const {
   return active_->layouts().empty() ? nullptr : active_->layouts().rbegin()->second->plan;
+}
+
+PoolPace::Runs Session::runs() const {
+  return {active_->worker() && wants_steps(active_run(*parts_.metadata.config()), parts_.metadata.history()),
+          side_runs_};
+}
+
+double Session::busy_s() const {
+  double longest_s = 0;
+  for (const auto& [stint, run_session] : stints_) {
+    if (run_session->worker() && (stint == 0 || parts_.step_pace.is_set_by_side_runs()))
+      longest_s = std::max(longest_s, run_session->worker()->busy_s());
+  }
+  return longest_s;
 }
 
 void Session::receive(const net::Arrival& arrival) {
@@ -259,8 +266,10 @@ void Session::take_append(ServerId from, pb::Append append) {
 void Session::follow_stints(const pb::Append& append) {
   std::map<uint32_t, std::unique_ptr<RunSession>> earlier = std::exchange(stints_, {});
   stints_.insert(earlier.extract(0));
+  side_runs_.clear();
   for (const pb::Append::Side& side : append.sides()) {
     if (side.stint() == 0 || stints_.size() > kSideQueues) continue;
+    side_runs_.insert(side.run());
     stints_.insert(earlier.extract(side.stint()));
     std::unique_ptr<RunSession>& stint = stints_[side.stint()];
     if (!stint) stint = make_run_session(side.stint());
@@ -356,14 +365,20 @@ void Session::hangup(ServerId server) {
   if (!closed_ && links_.hangup(server)) report_delays(false);
 }
 
+void Session::watch_own_speed(uint32_t stint, Worker& worker, bool was_paused) {
+  if (!worker.overdue(was_paused) || (stint != 0 && !parts_.step_pace.is_set_by_side_runs())) return;
+  parts_.own_speed.probe(lifetime_.guard([this, stint, step = worker.runner().step()] {
+    const Worker* overdue = !closed_ && stints_.contains(stint) ? stints_.at(stint)->worker() : nullptr;
+    if (overdue && overdue->may_lack_cpu(parts_.own_speed.cpu_share())) failure_reports_.mention_overdue(stint, step);
+  }));
+}
+
 void Session::tick(bool was_paused) {
   if (closed_) return;
   report_delays(was_paused);
 
-  if (active_->worker() && active_->worker()->overdue(was_paused)) {
-    parts_.own_speed.probe(lifetime_.guard([this, step = active_->worker()->runner().step()] {
-      if (!closed_ && may_lack_cpu(parts_.context, parts_.own_speed)) failure_reports_.mention_overdue(step);
-    }));
+  for (const auto& [stint, run_session] : stints_) {
+    if (Worker* worker = run_session->worker()) watch_own_speed(stint, *worker, was_paused);
   }
   // If the leader cannot hear this one, it will hear of this server's silence.
   if (failure_reports_.unheard()) close();

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/consensus/commit_backlog.h"
@@ -32,7 +33,7 @@ class Session {
     Domains& domains;
     Auditor& auditor;
     OwnSpeed& own_speed;
-    const StepPace& step_pace;
+    const PoolPace& step_pace;
   };
   Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
 
@@ -46,6 +47,9 @@ class Session {
   Instant last_heard() const;
   std::shared_ptr<const Plan> plan() const;
   const BlockedReason& blocked_reason() const { return blocked_reason_; }
+  PoolPace::Runs runs() const;
+  // For how long the step under way has kept this server busy, at most, among the runs that set the pace.
+  double busy_s() const;
   Patience& patience() { return patience_; }
   void clear_blocked_reason() { blocked_reason_ = {}; }
 
@@ -81,6 +85,7 @@ class Session {
   bool has_left(ServerId server) const;
   Duration grace_for(ServerId peer, Duration time_left);
   void report_delays(bool was_paused);
+  void watch_own_speed(uint32_t stint, Worker& worker, bool was_paused);
 
   Parts parts_;
   const ServerId leader_;
@@ -89,7 +94,8 @@ class Session {
   Patience patience_{parts_.context, parts_.metadata, parts_.step_pace, parts_.own_speed.detector()};
   Links links_;
   std::map<uint32_t, std::unique_ptr<RunSession>> stints_;
-  RunSession* const active_;  // Stint 0. Even an epoch with no run to compute has a plan, for the sake of its tree.
+  RunSession* const active_;   // Stint 0. Even an epoch with no run to compute has a plan, for the sake of its tree.
+  std::set<RunId> side_runs_;  // Those that have a stint.
   FailureReports failure_reports_;
 
   BlockedReason blocked_reason_;

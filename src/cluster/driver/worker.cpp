@@ -16,13 +16,20 @@ Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
       runner_({context_.self, context_.clock, context_.executor, context_.store, parts_.local_domain,
                parts_.kept_forecasts, *this, context_.random(), context_.options.reach_margin, parts_.queue},
               parts_.epoch_context.epoch, plan, std::move(layout)) {
-  if (!is_side_run()) parts_.straggler_detector.begin_epoch(plan.start().version().run());
+  detector_.begin_epoch(plan.start().version().run());
 }
 
 bool Worker::overdue(bool was_paused) {
-  parts_.straggler_detector.tick(context_.now(), was_paused);
+  detector_.tick(context_.now(), was_paused);
   const std::optional<StepRunner::Progress> progress = runner_.progress();
-  return progress && parts_.straggler_detector.overdue(progress->busy_s, progress->cost);
+  return progress && detector_.overdue(progress->busy_s, progress->cost);
+}
+
+// A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
+// epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
+// case. Other work slows a side run so easily that only the probe counts for it.
+bool Worker::may_lack_cpu(double share) const {
+  return (!is_side_run() && context_.options.self.threads() > 1) || detector_.has_lost_cpu(share);
 }
 
 void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
@@ -68,22 +75,18 @@ void Worker::set_idle(bool idle) {
   if (!is_side_run()) idle ? parts_.auditor.idle() : parts_.auditor.busy();
 }
 
-void Worker::worked(double cost, double busy_s) {
-  if (!is_side_run()) parts_.straggler_detector.worked(cost, busy_s);
-}
+void Worker::worked(double cost, double busy_s) { detector_.worked(cost, busy_s); }
 
-void Worker::moved_many_particles() {
-  if (!is_side_run()) parts_.straggler_detector.forgive();
-}
+void Worker::moved_many_particles() { detector_.forgive(); }
 
 void Worker::step_ended(double cost, pb::Costs& costs) {
+  detector_.end_step(context_.now(), cost);
+  if (cost > 0) detector_.had_cpu(costs.mean_cpu_s(), costs.mean_busy_s());
   if (is_side_run()) {
     substeps_began_.reset();
     const Duration before = std::exchange(core_time_, context_.executor.core_time(parts_.queue));
     return costs.set_core_s(seconds(core_time_ - before));
   }
-  parts_.straggler_detector.end_step(context_.now(), cost);
-  if (cost > 0) parts_.straggler_detector.had_cpu(costs.mean_cpu_s(), costs.mean_busy_s());
   Links::Traffic traffic = parts_.epoch_context.links.take_traffic();
   const uint64_t sent = context_.net.overlay.bytes_sent();
   const uint64_t written = context_.disk.bytes_written();

@@ -1,6 +1,6 @@
 // Connects the StepRunner of one epoch to the rest of its server: to the epoch's links, the store, the auditor and the
-// watch on this server's own speed. A side run gives way to other work, so its pace and traffic say nothing about the
-// server.
+// watch on this server's own speed. A side run gives way to other work, so its speed and traffic do not count as the
+// server's, and each stint has a watch of its own.
 #pragma once
 
 #include "cluster/driver/epoch_context.h"
@@ -31,6 +31,9 @@ class Worker final : private RunHost {
   StepRunner& runner() { return runner_; }
   // Whether this server has turned so slow that the leader should know. Call it at every tick.
   bool overdue(bool was_paused);
+  // Whether a CPU probe that has found this share of a core bears that out.
+  bool may_lack_cpu(double share) const;
+  double busy_s() const { return detector_.busy_s(); }
 
  private:
   bool is_side_run() const { return parts_.epoch_context.is_side_run(); }
@@ -49,6 +52,8 @@ class Worker final : private RunHost {
 
   Parts parts_;
   Context& context_;
+  StragglerDetector stints_detector_;
+  StragglerDetector& detector_ = is_side_run() ? stints_detector_ : parts_.straggler_detector;
   uint64_t bytes_sent_;  // By the end of the last step.
   uint64_t bytes_written_;
   Duration core_time_ = context_.executor.core_time(parts_.queue);

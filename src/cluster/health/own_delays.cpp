@@ -4,10 +4,10 @@
 
 namespace driftwell {
 
-void OwnDelays::tick(const VoterState::Following& following) {
+void OwnDelays::tick(const VoterState::Following& following, double busy_s) {
   report_slow_link(following);
   report_block(following);
-  report_overwork(following);
+  report_overwork(following, busy_s);
 }
 
 void OwnDelays::report_slow_link(const VoterState::Following& following) {
@@ -42,8 +42,8 @@ void OwnDelays::report_block(const VoterState::Following& following) {
   context_.notify(following.leader, datagram);
 }
 
-void OwnDelays::report_overwork(const VoterState::Following& following) {
-  const Duration busy = times(detector_.busy_s(), std::chrono::seconds(1));
+void OwnDelays::report_overwork(const VoterState::Following& following, double busy_s) {
+  const Duration busy = times(busy_s, std::chrono::seconds(1));
   const Duration report_every = times(health::kReportEvery, context_.suspicion_timeout);
   if (!step_pace_.usual() || busy < *step_pace_.usual() + report_every) return;
   if (!following.has_plan || context_.now() < next_overwork_report_) return;

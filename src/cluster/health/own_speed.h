@@ -21,8 +21,6 @@ class OwnSpeed {
   bool is_starved() const { return cpu_share_ < 0.2; }
   // It takes such a probe, or so many low ones in a row.
   bool surely_lacks_a_core(unsigned probes) const { return is_starved() || low_probes_ >= probes; }
-  // Whether its share is far less than it usually gets.
-  bool has_lost_cpu() const { return detector_.has_lost_cpu(cpu_share_); }
   StragglerDetector& detector() { return detector_; }
   void describe(pb::NodeStatus& status) const;
 

@@ -13,7 +13,7 @@ namespace driftwell {
 // Used on the loop.
 class Patience {
  public:
-  Patience(Context& context, const MetadataLog& metadata, const StepPace& step_pace, const StragglerDetector& detector)
+  Patience(Context& context, const MetadataLog& metadata, const PoolPace& step_pace, const StragglerDetector& detector)
       : context_(context), metadata_(metadata), step_pace_(step_pace), detector_(detector) {}
 
   // How much of the peer's silence does not count. Without that it would be reported after `time_left`. `layout` is
@@ -28,7 +28,7 @@ class Patience {
 
   Context& context_;
   const MetadataLog& metadata_;
-  const StepPace& step_pace_;
+  const PoolPace& step_pace_;
   const StragglerDetector& detector_;
   std::map<ServerId, Inquiry> inquiries_;
   Instant receiving_until_{};

@@ -49,4 +49,25 @@ bool StepPace::is_late(Instant now) const {
   return usual_ && std::max(now - last_commit_, longest_recent_) > times(health::kLateStep, *usual_);
 }
 
+void PoolPace::observe(const History& active, const Histories& histories, const Runs& runs, Instant now) {
+  active_.observe(active, now);
+  std::erase_if(sides_, [&](const auto& entry) { return !runs.sides.contains(entry.first); });
+  for (const RunId run : runs.sides) sides_[run].observe(history_of(histories, run), now);
+  is_set_by_side_runs_ = !runs.does_active_advance && !sides_.empty();
+}
+
+std::optional<Duration> PoolPace::usual() const {
+  if (!is_set_by_side_runs_) return active_.usual();
+  std::optional<Duration> longest;
+  for (const auto& entry : sides_) {
+    if (entry.second.usual().value_or(Duration{}) > longest.value_or(Duration{})) longest = entry.second.usual();
+  }
+  return longest;
+}
+
+bool PoolPace::is_late(Instant now) const {
+  if (!is_set_by_side_runs_) return active_.is_late(now);
+  return std::ranges::any_of(sides_, [&](const auto& entry) { return entry.second.is_late(now); });
+}
+
 }  // namespace driftwell

@@ -2,7 +2,9 @@
 // server, and a new leader too, has the same picture.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 
 #include "cluster/catalog/view.h"
 
@@ -29,6 +31,30 @@ class StepPace {
   std::optional<Duration> usual_;
   Duration longest_recent_{};
   Duration longest_recent_unexplained_{};
+};
+
+// The paces of all runs that are under way. The active run sets the pool's pace while it advances, since the side runs
+// then give way to it. Otherwise they all do.
+class PoolPace {
+ public:
+  struct Runs {
+    bool does_active_advance = false;
+    std::set<RunId> sides;
+  };
+  // Call this at every tick.
+  void observe(const History& active, const Histories& histories, const Runs& runs, Instant now);
+
+  const StepPace& of_active_run() const { return active_; }
+  StepPace of_side_run(RunId run) const { return sides_.contains(run) ? sides_.at(run) : StepPace(); }
+  bool is_set_by_side_runs() const { return is_set_by_side_runs_; }
+  // The longest usual step among the runs that set the pace, and whether any of them is late.
+  std::optional<Duration> usual() const;
+  bool is_late(Instant now) const;
+
+ private:
+  StepPace active_;
+  std::map<RunId, StepPace> sides_;
+  bool is_set_by_side_runs_ = false;
 };
 
 }  // namespace driftwell
