@@ -88,9 +88,12 @@ bool StoreWorker::waits_for_room() {
 void StoreWorker::write() {
   if (is_writing_ || waiting_.empty() || waits_for_room()) return;
   // When a slice changes hands, the new owner's record can overtake the old one's.
+  const auto is_ready = [this](const SliceRecord& record) {
+    return !record.parent || context_.store.holds(record.info.slice, *record.parent);
+  };
   std::vector<SliceRecord> batch;
   std::erase_if(waiting_, [&](const SliceRecord& record) {
-    const bool ready = !record.parent || context_.store.holds(record.info.slice, *record.parent);
+    const bool ready = is_ready(record);
     if (ready) batch.push_back(record);
     return ready;
   });
@@ -100,7 +103,7 @@ void StoreWorker::write() {
   is_writing_ = true;
   context_.attempt(
       Queue::store,
-      [this, batch = std::move(batch), epoch = epoch_->token()] {
+      [this, batch, epoch = epoch_->token()] {
         try {
           context_.store.write(batch);
         } catch (const DataError&) {
@@ -108,13 +111,17 @@ void StoreWorker::write() {
           if (!epoch.expired()) throw;
         }
       },
-      [this, bytes, began = context_.now(), epoch = epoch_->token()](const std::exception_ptr& failure) {
+      [this, batch, is_ready, bytes, began = context_.now(),
+       epoch = epoch_->token()](const std::exception_ptr& failure) {
         is_writing_ = false;
         if (!failure) speed_.add(bytes, context_.now() - began, context_.now());
         const bool is_full = is_error<DiskFullError>(failure);
         if (is_full) note_refusal();
         if (!failure) {
           handlers_.stored();
+        } else if (is_error<DataError>(failure) && !epoch.expired() && !std::ranges::all_of(batch, is_ready)) {
+          // A parent has gone meanwhile, as when a side run is deleted within a step. That must not stop other runs.
+          waiting_.insert(waiting_.begin(), batch.begin(), batch.end());
         } else if (!is_full || !epoch.expired()) {
           handlers_.failed(failure);
         }

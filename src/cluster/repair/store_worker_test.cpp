@@ -33,7 +33,8 @@ class StoreWorkerTest : public testing::Test {
   MemoryDisk disk;
   Store store{disk, {.log_bytes = 1}};
   Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
-  StoreWorker worker{context, {[] {}, [](const std::exception_ptr&) {}}};
+  int failures = 0;
+  StoreWorker worker{context, {[] {}, [this](const std::exception_ptr&) { ++failures; }}};
 };
 
 TEST_F(StoreWorkerTest, ASlowScrubDoesNotKeepOldStepsFromBeingDeleted) {
@@ -56,6 +57,18 @@ TEST_F(StoreWorkerTest, ADiskThatHasRoomAgainDoesNotKeepAWaitingRunWaitingLonger
     worker.tick();
     ASSERT_FALSE(worker.disk_report().refuses_writes());
   }
+}
+
+TEST_F(StoreWorkerTest, AParentThatGoesDuringAWriteFailsNoOtherRecord) {
+  const Version parent = run.version();
+  const std::vector<SliceRecord> changes = run.step();
+  executor.submit(
+      Queue::store, [&] { store.drop(0, parent); }, [] {});
+  for (const SliceRecord& change : changes) worker.store(change);
+  pool.run(10s);
+  EXPECT_FALSE(store.holds(0, run.version()));
+  EXPECT_TRUE(store.holds(1, run.version()));
+  EXPECT_EQ(failures, 0);
 }
 
 TEST_F(StoreWorkerTest, EndlessGarbageDoesNotStopTheScrub) {
