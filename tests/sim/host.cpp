@@ -298,6 +298,10 @@ void Host::resume() {
   if (up()) process_->runtime.resume();
 }
 
+void Host::charge_side_jobs() {
+  if (up()) process_->runtime.charge_side_jobs();
+}
+
 void Host::slow_down(Queue queue, int factor) {
   if (up()) process_->runtime.slow_down(queue, factor);
 }

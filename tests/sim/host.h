@@ -85,6 +85,7 @@ class Host {
   void pause();
   void resume();
   void slow_down(Queue queue, int factor);
+  void charge_side_jobs();
   void set_hang(Queue queue, Runtime::Hang hang);
   void command(const pb::Command& command, std::function<void(pb::Reply)> done);
 

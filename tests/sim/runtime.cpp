@@ -91,7 +91,7 @@ void Runtime::start_next(size_t queue) {
     return timeline_.after({}, run, &actor_);
   }
   const Duration duration = duration_of(queue);
-  if (computes || queue >= static_cast<size_t>(Queue::side)) cpu_time_ += duration;
+  if (computes || (charges_side_jobs_ && queue >= static_cast<size_t>(Queue::side))) cpu_time_ += duration;
   const Duration until_effect = timeline_.chance.between(Duration{}, duration);
   const auto take_effect = [this, queue, finish, rest = duration - until_effect] {
     std::exchange(queues_[queue].front().work, {})();

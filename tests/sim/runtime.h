@@ -34,6 +34,8 @@ class Runtime final : public Clock, public Executor {
   void halt();
   // Makes one queue's jobs, from now on, take this many times longer.
   void slow_down(Queue queue, int factor) { slowness_[static_cast<size_t>(queue)] = factor; }
+  // From now on the jobs of side runs count as CPU time, as those of Queue::compute do.
+  void charge_side_jobs() { charges_side_jobs_ = true; }
   // A queue that hangs begins no more jobs. Its thread either sleeps, or goes round in a loop.
   enum class Hang { none, blocked, spinning };
   void set_hang(Queue queue, Hang hang);
@@ -61,6 +63,7 @@ class Runtime final : public Clock, public Executor {
   double rate_;
   std::array<std::deque<Job>, kQueues> queues_;  // The front of each is running.
   std::array<int, kQueues> slowness_;
+  bool charges_side_jobs_ = false;
   std::array<Hang, kQueues> hangs_{};
   std::array<bool, kQueues> is_held_{};  // The front job has met a hang, and has not begun.
   std::array<uint64_t, kQueues> ended_jobs_{};

@@ -13,6 +13,7 @@ class LoneSideRun : Actors {
   explicit LoneSideRun(const Actors& actors) : Actors(actors) {
     const RunRecord& active = *referee.runs().begin();
     require(world.timeline.run(150s, [&] { return active.end() >= 8; }), "the pool does not advance");
+    for (Host& host : world.hosts) host.charge_side_jobs();
     admin.focus_on(nullptr);
     run_ = &admin.add_branch(active, 0, 1);
     admin.submit(*run_);

@@ -63,6 +63,8 @@ size_t Day::play() {
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
   if (options_.pause_s > 0) timeline_.after(times(options_.pause_at_s, 1s), [this] { pause_once(); });
+  if (options_.dead_links_at_s > 0)
+    timeline_.after(times(options_.dead_links_at_s, 1s), [this] { cut_links_to_backups(); });
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
   uncaused += pass("In a calm pool", options_.calm_s, mean_speed);
   if (!options_.slow_from_start) mean_speed = mix_speeds();
@@ -169,10 +171,28 @@ void Day::send_queries(Host& host) {
   });
 }
 
-void Day::pause_once() {
+Host& Day::full_speed_follower() {
   const ServerId leader = world_.hosts.front().view()->leader;
   Host* host = nullptr;
   while (!host || host->id == leader || host->core->speed < 1) host = &world_.hosts[plan_.below(world_.hosts.size())];
+  return *host;
+}
+
+void Day::cut_links_to_backups() {
+  const Host& host = full_speed_follower();
+  const std::shared_ptr<const Plan> plan = host.view()->plan;
+  std::set<ServerId> backups;
+  for (const SlicePlan& slice : plan->slices) {
+    if (slice.owner == host.id) backups.insert(slice.backups.begin(), slice.backups.end());
+  }
+  fmt::print("{:8.1f} * {} loses its links to {} servers\n", seconds(now()), host.name(), backups.size());
+  timetable_.fault();
+  world_.fabric.cut({{host.id}, backups});
+  world_.fabric.cut({backups, {host.id}});
+}
+
+void Day::pause_once() {
+  Host* host = &full_speed_follower();
   fmt::print("{:8.1f} * {} is paused for {} s\n", seconds(now()), host->name(), options_.pause_s);
   host->pause();
   timeline_.after(times(options_.pause_s, 1s), [host] { host->resume(); });

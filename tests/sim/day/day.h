@@ -23,6 +23,7 @@ struct DayOptions {
   bool print_steps = false;
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;
+  double dead_links_at_s = 0;  // From the submission. A server then loses its links to those that back up its slices.
 };
 
 class Day {
@@ -49,7 +50,9 @@ class Day {
   void wander();
   void send_queries(Host& host);
   void strike();
+  Host& full_speed_follower();
   void pause_once();
+  void cut_links_to_backups();
   size_t pass(const std::string& name, int span_s, double mean_speed);
 
   const DayOptions options_;

@@ -56,6 +56,8 @@ int main(int argc, char** argv) {
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
   app.add_option("--pause", options.pause_s, "Pause one server for so many seconds, which excuses no epoch");
   app.add_option("--pause-at", options.pause_at_s, "Seconds from the submission until that pause");
+  app.add_option("--dead-links-at", options.dead_links_at_s,
+                 "Seconds from the submission until one server loses its links to its backups");
   app.add_option("--longest-gap", longest_gap_s, "Fail if no step is committed for more seconds than this");
   CLI11_PARSE(app, argc, argv);
 
