@@ -34,6 +34,20 @@ void write_test_file(Disk& disk, size_t bytes) {
   disk.remove(name);
 }
 
+// The steps of a deleted run can go while its last records are on their way here. That must fail no other run's.
+void write_those_still_wanted(Store& store, std::vector<SliceRecord> batch) {
+  const auto is_orphan = [&](const SliceRecord& record) {
+    return record.parent && !store.holds(record.info.slice, *record.parent);
+  };
+  for (const auto losses = store.losses();;) {
+    try {
+      return store.write(batch);
+    } catch (const DataError&) {
+      if (store.losses() != losses || std::erase_if(batch, is_orphan) == 0) throw;
+    }
+  }
+}
+
 }  // namespace
 
 pb::Record describe(const SliceRecord& record) {
@@ -88,12 +102,9 @@ bool StoreWorker::waits_for_room() {
 void StoreWorker::write() {
   if (is_writing_ || waiting_.empty() || waits_for_room()) return;
   // When a slice changes hands, the new owner's record can overtake the old one's.
-  const auto is_ready = [this](const SliceRecord& record) {
-    return !record.parent || context_.store.holds(record.info.slice, *record.parent);
-  };
   std::vector<SliceRecord> batch;
   std::erase_if(waiting_, [&](const SliceRecord& record) {
-    const bool ready = is_ready(record);
+    const bool ready = !record.parent || context_.store.holds(record.info.slice, *record.parent);
     if (ready) batch.push_back(record);
     return ready;
   });
@@ -103,25 +114,21 @@ void StoreWorker::write() {
   is_writing_ = true;
   context_.attempt(
       Queue::store,
-      [this, batch, epoch = epoch_->token()] {
+      [this, batch = std::move(batch), epoch = epoch_->token()] {
         try {
-          context_.store.write(batch);
+          write_those_still_wanted(context_.store, batch);
         } catch (const DataError&) {
           // A write can be so slow that a later epoch has let the parent go, and has no use for the record.
           if (!epoch.expired()) throw;
         }
       },
-      [this, batch, is_ready, bytes, began = context_.now(),
-       epoch = epoch_->token()](const std::exception_ptr& failure) {
+      [this, bytes, began = context_.now(), epoch = epoch_->token()](const std::exception_ptr& failure) {
         is_writing_ = false;
         if (!failure) speed_.add(bytes, context_.now() - began, context_.now());
         const bool is_full = is_error<DiskFullError>(failure);
         if (is_full) note_refusal();
         if (!failure) {
           handlers_.stored();
-        } else if (is_error<DataError>(failure) && !epoch.expired() && !std::ranges::all_of(batch, is_ready)) {
-          // A parent has gone meanwhile, as when a side run is deleted within a step. That must not stop other runs.
-          waiting_.insert(waiting_.begin(), batch.begin(), batch.end());
         } else if (!is_full || !epoch.expired()) {
           handlers_.failed(failure);
         }

@@ -59,15 +59,13 @@ TEST_F(StoreWorkerTest, ADiskThatHasRoomAgainDoesNotKeepAWaitingRunWaitingLonger
   }
 }
 
-TEST_F(StoreWorkerTest, AParentThatGoesDuringAWriteFailsNoOtherRecord) {
-  const Version parent = run.version();
-  const std::vector<SliceRecord> changes = run.step();
-  executor.submit(
-      Queue::store, [&] { store.drop(0, parent); }, [] {});
-  for (const SliceRecord& change : changes) worker.store(change);
-  pool.run(10s);
-  EXPECT_FALSE(store.holds(0, run.version()));
-  EXPECT_TRUE(store.holds(1, run.version()));
+TEST_F(StoreWorkerTest, ALateRecordOfADeletedRunIsNoFailure) {
+  worker.store(run.step().front());
+  pool.run(1ms);
+  store.retain(Retention{});
+  store.collect_garbage();
+  pool.run(5s);
+  EXPECT_TRUE(store.versions(SampleRun::kRun).empty());
   EXPECT_EQ(failures, 0);
 }
 
