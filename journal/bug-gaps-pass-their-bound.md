@@ -28,9 +28,12 @@ The time in which the others compute is free, since the bound allows for that st
 Those figures rest on an estimate, by which a young run's short logs load up to four times as fast as was measured for usual ones. With `--long-logs`, which charges the measured cost, the earlier hang costs 6.0 s.
 Of that, 1.8 s pass before the epoch ends, and 3.2 s go to loading the slices and repeating the step. As with the crash below, only a takeover within the step would shorten that, so no fix was tried.
 `tests/known_issues/test_early_hang_with_long_logs.py` shows it.
+A trace of that opening shows that one backup at half speed loads for 1.74 s, and no other server for more than 0.68 s. Its one slice has 0.80 million particles, where the lost server's eight have 0.37 million on average.
+The simulated run has so few particles that its first cuts are rough. Those of a real run should differ by a few per cent, so part of the miss may belong to the model. That has not been confirmed, and the test is unchanged.
 
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear are waited for as before, for up to 15 s in those first steps.
+`driftwell_day --dead-links-at 8` tries to show that, by cutting a server off from its eight backups. With seed 1 no epoch ends and the longest gap is 4.1 s, which `simulator_dead_links_early_in_a_large_run` now requires to stay within the bound. Seeds 2 to 4 had 4.0 to 4.3 s.
 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step [is found as quickly as any other](bugs/spin-before-the-first-commit.md).
 

@@ -3,6 +3,26 @@
 This entry records each long run of [the simulator](../docs/internals/testing.md): its commit, its seeds, and what failed. A seed names the same
 history only for the same code, so a seed that passes after a change does not show that its old failure is mended.
 
+## Seeds that ran out of CPU time after release 0.6
+
+Four of 500 seeds with `--small-caps` passed the limit of 60 CPU seconds on a crowded machine, at 32779cf1. **The product does not hang in them.** All four pass without the limit.
+In each, the simulator makes copies crawl for the retention time and 20 s after every order to remove a server, while the operator repeats the order several times a second.
+The longest removals took 68, 39, 78 and 111 virtual seconds, in the order of the table. The last was refused for a minute, for want of a majority or a second machine, and then had 3,200 slices to copy.
+
+**One cause was a leak in the simulator's allocator.** Each request has a thread, which took slabs of its own, and their free blocks were lost when it ended.
+In seed 27 of `--files`, which met the same limit, 83% of the sampled CPU time went to clearing new pages. Later threads now use those blocks. No history changes by that, and the limit is as it was.
+These figures are from 147a98a4, whose histories differ from those above, on a crowded machine.
+
+| Seed | CPU seconds and memory before | After |
+|---|---|---|
+| 5230309 | 18 s, 1,056 MB | 8 s, 91 MB |
+| 5230318 | Stopped at 32 s, with 2,476 MB | 46 s, 211 MB |
+| 5230360 | Stopped at 30 s, with 1,937 MB | 22 s, 156 MB |
+| 5230365 | 21 s, 1,282 MB | 11 s, 98 MB |
+| 27 of `--files` | Stopped at 32 s, with 1,748 MB | Stopped at 125 s, with 183 MB |
+
+So the leak is not the whole cause for seed 27, which still passes the limit there.
+
 ## New seeds on version 0.5.0
 
 | Commit | Seeds | Failed |

@@ -8,6 +8,18 @@ Seeds still repeat exactly. The price is that these files lose nothing in a powe
 
 **Caps.** Eleven limits shrink. Those that clients meet stay, since the referees take most refusals for bugs.
 
+**Planted bugs.** Eight missing rules explained most of those bugs. The simulator reaches seven, and [its guide](../tests/sim/README.md#planted-bugs) has the seed that caught each bug below. It reads no input files, which the eighth is about.
+
+| Rule | Planted bugs |
+|---|---|
+| Nothing goes until it is safe elsewhere | `removal-leaves-snapshots`, `removal-leaves-series`, `digests-not-fetched` |
+| An order acts once | `repeated-order-acts-again` |
+| Every run is watched alike | `side-runs-not-watched`, `links-not-judged-by-side-runs`, `stragglers-only-in-the-active-run`, `leader-not-judged-by-side-runs` |
+| Accepted work reserves its room | `repair-reserves-no-room` |
+| Replicated state is bounded | `cold-starts-without-a-bound` |
+| A server's rights come from one record | `guests-saved-as-seeds` |
+| A job holds its inputs, and ends | `series-replays-nothing`, `series-fails-for-a-passing-error` |
+
 **Checks that had been loosened.** Five are strict again: the dismissal of a leaving server, the disks under each wave of guests, the time before a day's first commit, unchecked steps during a removal, and
 thinned steps that are kept again. The narrow form of the planted read barrier has a situation of its own. These four remain:
 

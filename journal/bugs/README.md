@@ -23,6 +23,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The epochs stormed when the last other disk filled while the servers with room were leaving](full-server-keeps-its-slices.md)
 - [A long history ended with a step that answered 410](history-ended-with-a-missing-step.md)
 - [A hung disk stopped a side run for 7 s](hung-disk-stops-side-runs.md)
+- [A slow lab was never left out while only runs with a share advanced](slow-lab-stays-under-a-side-run.md)
 - [The end of one pinned block could cost another its replayed step](inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](inner-block-costs-the-pin.md)
 - [With many kept steps, the inventory stalled repair and the status was false](inventory-of-many-steps.md)

@@ -10,4 +10,4 @@
 
 **Test.** The situation `hang-under-a-side-run`, which had gaps of 7.5 to 8 s with the code of 0.6. In the tester's script the gap was 1.2 s. No test blocks a side run's thread.
 
-**Cost.** Links that stall, and servers that turn very slow, are still judged only by the active run.
+**Cost.** Links that stall, and servers that turn very slow, were [at first](slow-lab-stays-under-a-side-run.md) still judged only by the active run.
