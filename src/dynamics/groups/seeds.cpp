@@ -19,6 +19,7 @@ constexpr double kLeastBinding = 0.04;
 constexpr double kSpeedsInAWindow = 2.5;
 // A piece of an even, cold medium is bound too. It has half of its mass within 0.79 of its radius, or 0.71 in a sheet.
 constexpr double kWidestHalfMass = 0.6;
+constexpr size_t kMostWideTries = 100;  // Where masses span decades, half of the bodies are heavy.
 
 using Found = PointTree::Found;
 
@@ -97,24 +98,31 @@ std::vector<uint32_t> find_heavy(std::span<const Body> bodies, const PointTree& 
 }
 
 // The stars about a black hole do not bind each other, so no probe finds them. The hole and its neighbours are a seed
-// if it holds most of them, which a coarse particle that passes through a finely sampled satellite does not.
+// if it holds most of them, which a coarse particle that passes through a finely sampled satellite does not. Many
+// neighbours are tried first, since the holes of a close pair hold their stars only together.
 std::vector<GroupModel> seeds_at_heavy_bodies(double G, std::span<const Body> bodies) {
   const auto [lightest, heaviest] = std::ranges::minmax(bodies, {}, &Body::mass);
   if (heaviest.mass <= kNeighbours * lightest.mass) return {};
   const PointTree tree(positions_of(bodies));
   std::vector<GroupModel> seeds;
   std::vector<Found> nearest;
+  size_t wide_tries = 0;
   for (const uint32_t heavy : find_heavy(bodies, tree)) {
-    give_way();
-    tree.find_nearest(bodies[heavy].position, kNeighbours, nearest);
-    std::vector<Body> near;
-    for (const auto& [squared_radius, i] : nearest) near.push_back(bodies[i]);
-    if (!is_dominated(masses_of(near))) continue;
-    remove_or_weigh_massless(near);
-    std::vector<uint32_t> members(near.size());
-    std::iota(members.begin(), members.end(), 0);
-    std::optional<GroupModel> seed = unbind_roughly(G, near, members, bodies[heavy].position);
-    if (seed && 2 * members.size() > near.size()) seeds.push_back(std::move(*seed));
+    for (const size_t count : {kMostInASeed, kNeighbours}) {
+      if (count == kMostInASeed && ++wide_tries > kMostWideTries) continue;
+      give_way();
+      tree.find_nearest(bodies[heavy].position, count, nearest);
+      std::vector<Body> near;
+      for (const auto& [squared_radius, i] : nearest) near.push_back(bodies[i]);
+      if (!is_dominated(masses_of(near))) continue;
+      remove_or_weigh_massless(near);
+      std::vector<uint32_t> members(near.size());
+      std::iota(members.begin(), members.end(), 0);
+      std::optional<GroupModel> seed = unbind_roughly(G, near, members, bodies[heavy].position);
+      if (!seed || 2 * members.size() <= near.size()) continue;
+      seeds.push_back(std::move(*seed));
+      break;
+    }
   }
   return seeds;
 }
@@ -189,11 +197,15 @@ class SeedSearch {
 
 }  // namespace
 
+std::vector<GroupModel> find_seeds_of_many(double G, std::span<const Body> bodies) {
+  return G > 0 ? SeedSearch(G, bodies).run() : std::vector<GroupModel>();
+}
+
 std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies) {
   if (!(G > 0) || bodies.empty()) return {};
   const std::vector<GroupModel> at_heavy_bodies = seeds_at_heavy_bodies(G, bodies);
   std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
-  std::vector<GroupModel> seeds = SeedSearch(G, bodies).run();
+  std::vector<GroupModel> seeds = find_seeds_of_many(G, bodies);
   seeds.insert(seeds.end(), at_heavy_bodies.begin(), at_heavy_bodies.end());
   return seeds;
 }
