@@ -569,12 +569,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
-- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
-- [Very far outliers got no kick](far-outliers-get-no-kick.md)
-- [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
-- [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
-- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
 - [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
+- [Very far outliers got no kick](far-outliers-get-no-kick.md)
+- [`force-check` blamed sound forces in the step before a branch](force-check-before-a-branch.md)
+- [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
+- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
+- [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
 - [Forces that cancel missed their accuracy](forces-that-cancel.md)
 - [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)
@@ -583,15 +583,16 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A light body round a heavy one was refused](light-body-was-refused.md)
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
 - [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
-- [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [The cost of many potentials grew as the square of their number](many-potentials-are-slow.md)
-- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
+- [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
+- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
 - [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
 - [`energy` and `potential` were refused for two galaxies](potential-refused-for-two-galaxies.md)
 - [Pulls that cancelled inside the softening missed the accuracy, with no warning](pulls-that-cancel-inside-the-softening.md)
 - [`run --dir` waited for ever for steps that could not be recomputed](run-waits-for-steps-that-cannot-return.md)
+- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
 - [A softening of over 2^64 grid steps was silently narrowed](softening-wider-than-the-forces-hold.md)
 - [Substeps hid a time step that was too coarse](substeps-hid-a-coarse-step.md)
 - [Forces missed their accuracy in thin discs](thin-discs-missed-the-accuracy.md)

@@ -115,9 +115,11 @@ def test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied(
         labs.operate("submit", "--ic", "plummer:n=6000", "--name", "a", "--steps", 0, "--snapshot-every", 1)
         wait_until(lambda: list(labs.servers[victim].dir.glob("snapshots/*/.*.receipt"))
                    and list(labs.servers[slow].dir.glob("snapshots/*/.*.partial")), "one file, and a hung one")
-        time.sleep(1)  # For the first writer's answer to reach the leader.
-        labs.servers.pop(victim).kill()
+        time.sleep(0.7)  # For the first writer's answer to reach the leader.
+        labs.servers[victim].signal(signal.SIGSTOP)
         release_the_snapshots(tmp_path)
+        time.sleep(1.5)
+        labs.servers.pop(victim).kill()
         listing = wait_until(lambda: not (found := get_json(labs, "/v1/snapshots"))["pending"] and found, "its end")
         assert listing["files"] and not listing["missing_steps"]
 

@@ -104,3 +104,12 @@ def test_a_wrong_step_that_names_no_lab_gets_an_alert_until_a_check_succeeds(tmp
         compute("sound")
         labs.operate("watch-forces", "--checks", 1)
         assert status_of(labs)["alerts"] == []
+
+
+def test_the_step_before_a_branch_is_checked_with_its_parents_substeps(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=2000", "--name", "a", "--steps", 3, "--keep-every", 1, "--stay"))
+    runs.pool.wait_for_step(3)
+    runs.operate("submit", "--run", "a", "--branch", 3, "--substeps", 4, "--name", "b", "--steps", 5, "--keep-every", 1)
+    runs.wait_for("b")
+    for step in 2, 3:
+        assert runs.get("b", f"steps/{step}/force-check")["median_error"] < 1e-3

@@ -328,7 +328,7 @@ Answerer ask_force_check(Parameters& parameters) {
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     // A branch's first step has the branch's physics, and the step before has its parent's.
     const PoolView view = reader.pool().view();
-    const Physics physics = from_wire(run_with_step(*view.config, view.run(), reader.step() + 1).physics());
+    const Physics physics = from_wire(run_with_step(*view.config, view.run(), reader.step()).physics());
     const Admission::Ticket ticket =
         room.admit_bulk(reader, physics.substeps > 1 ? bytes_to_recompute(reader, room) : 0);
     // This comes first, since the next step may have to be recomputed.
