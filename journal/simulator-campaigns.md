@@ -11,7 +11,7 @@ The longest removals took 68, 39, 78 and 111 virtual seconds, in the order of th
 
 **One cause was a leak in the simulator's allocator.** Each request has a thread, which took slabs of its own, and their free blocks were lost when it ended.
 In seed 27 of `--files`, which met the same limit, 83% of the sampled CPU time went to clearing new pages. Later threads now use those blocks. No history changes by that, and the limit is as it was.
-These figures are from 147a98a4, whose histories differ from those above, on a crowded machine.
+These figures are from a largely unoptimised build of 147a98a4, whose histories differ from those above, on a crowded machine.
 
 | Seed | CPU seconds and memory before | After |
 |---|---|---|
@@ -21,7 +21,8 @@ These figures are from 147a98a4, whose histories differ from those above, on a c
 | 5230365 | 21 s, 1,282 MB | 11 s, 98 MB |
 | 27 of `--files` | Stopped at 32 s, with 1,748 MB | Stopped at 125 s, with 183 MB |
 
-So the leak is not the whole cause for seed 27, which still passes the limit there.
+An optimised build of 829ae834, which has the fix, passes all five, in 4, 18, 9, 5 and 39 CPU seconds. Seed 27 had taken 63 s with its log, of which 30 s were in the kernel.
+It is still a heavy seed, with 166 virtual seconds and about 1,900 copies of old slices.
 
 ## New seeds on version 0.5.0
 
