@@ -20,6 +20,10 @@ A seed repeats only with the same code, so each line names its commit.
 | 5230309, 5230318, 5230360, 5230365 | "the process ended: Killed" | They passed 60 s of CPU time on a crowded machine. The simulator's allocator wasted most of it |
 | 5210419 | "the disks of s3, s4, s5, s2 are empty or damaged, and they are a majority" | The pool was right to wait. A newcomer had lost power before it stored a whole journal, and the storm then damaged three more of seven |
 
+## The simulator at 829ae834
+
+Of the seeds 5115001 to 5119000, only 5118933 failed, with "the process ended: Killed". It passed 60 s of CPU time on a crowded machine.
+
 ## The testers' scripts at a8da98fd
 
 Of the 145 scripts that the testers of release 0.6 wrote, 139 showed no bug.

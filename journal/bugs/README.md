@@ -180,6 +180,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`trust-disks` failed if the seeds had empty disks](trust-disks-through-an-empty-seed.md)
 - [A server that was absent at `trust-disks` undid what came after it](trust-disks-undone.md)
 - [Two live servers with one name stopped the run](two-servers-with-one-name.md)
+- [A server that had waited for its lab's votes never joined](waiting-newcomer-never-joined.md)
 - [The restored server could exit in place of the old one that woke](wrong-namesake-exits.md)
 
 ## Removing servers

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from support.program import wait_until
 from support.stored_steps import pool_of
 
 
@@ -40,3 +41,12 @@ def test_a_stopped_newcomer_lets_no_lab_get_half_of_the_votes(tmp_path, both_are
         assert sorted(labs.states()) == ["a", "b", "c"]
         labs.servers["b2"].start()
         labs.wait_for_members("a", "b", "c", "b2", "c2")
+
+
+def test_a_server_that_had_to_wait_joins_as_a_guest(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        waiting = labs.start("b2", tmp_path / "b.invitation")
+        time.sleep(5)
+        waiting.kill()
+        labs.start("b2", tmp_path / "b.invitation", "--guest")
+        wait_until(lambda: "b2" in labs.states(), "the guest to join", 60)
