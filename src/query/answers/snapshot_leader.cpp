@@ -168,7 +168,8 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     const std::optional<std::string> why = writing.lacks_room    ? error.what()
                                            : error.status == 410 ? ask_to_replay(run, due)
                                                                  : ask_to_restore(view, run, due);
-    if (!why && error.status == 410) return await_replay(run.id(), due);
+    if (!why && (error.status == 410 || find_replay(*pool_.watch.view()->config, run.id(), due) != nullptr))
+      return await_replay(run.id(), due);
     if (!why) throw;
     spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), *why);
     report_skipped(run, due, *why);
