@@ -62,3 +62,5 @@ so the test had most probably rounded 119 down to 110, and found no wrong step u
 dab5b56 passed. In a trial of the next fixes, at 327f55f, the simulated day did not link, one test still demanded a mended bug, and seed 53 failed with `--files` and with `--small-caps`.
 That seed's referee wanted a snapshot of a step that a run had committed after its deletion. a91e860a and ffd2b082 mend those two tests.
 At af502107, three listed seeds of the simulator failed, since other fixes had given them new histories. One showed that [deleting a side run could end the epoch](bugs/deleted-side-run-ended-the-epoch.md). One ran out of CPU time in the simulator's own allocator. In the third, a backlog of snapshots was written too slowly.
+We ended the run at bb8ac098 once that third seed, 31 of `--small-caps`, had failed again. The leader still rested for 2 s whenever a snapshot's replay took over 2 s, and that rest is now gone too.
+The fix gives the seed another history with a smaller backlog, so its passing does not show that the old backlog of 56 snapshots would now be written within the simulator's 150 s.
