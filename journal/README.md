@@ -226,9 +226,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
-- [A new leader gives the snapshots of absent servers a third copy (open)](bug-new-leader-makes-third-copies.md)
-- [`remove` can refuse a dead server for a snapshot that it does not have (open)](bug-remove-doubts-without-need.md)
-- [Repair can take a crowded disk beyond 85% (open)](bug-repair-can-pass-its-limit.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
@@ -256,6 +253,8 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
+- [After a crash during a copy, new snapshots can have one copy for a minute (open)](bug-sound-heir-rests.md)
+- [Snapshots that were taken away are written again once their servers are removed (open)](bug-removal-forgets-archived-snapshots.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)

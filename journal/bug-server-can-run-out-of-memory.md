@@ -19,6 +19,11 @@ A cutout's first scan could bring a million particles on any server.
 
 **What was tried.** The first scans now stay within that budget. With cutouts alone, the peak before the move fell from 176 to 115 MB, but that after it only to 211 MB. That trial had an unoptimised build. We did not find what takes the rest, and suspect the work of the slices' holders.
 
-**What is left to do.** All kinds of query, and the holders' work for them, should claim their peak from the one account. What can never fit should be refused.
+**Answers now claim their memory.** A profile of the heap showed 47 MB in the buffers of HDF5 writers, about 40 MB in one answer of `nearest`, and 9 MB in copies of requests' bodies.
+Cutouts, tracks and wide queries now claim their peak from `AnswerMemory`, which refuses what does not fit. Small servers use smaller scans and buffers, and do not remember answers to large bodies. The test then passed in its one run.
 
-**The test.** `tests/known_issues/test_memory_is_short.py`, which is expected to fail.
+**The cost.** A small server refuses some large queries that it used to attempt.
+
+**What is left to do.** The holders' work, `groups`, `field` and `expansion` claim nothing. A move does not wait for answers that were admitted before it. Large queries have not been tried under a hard limit.
+
+**The test.** `tests/known_issues/test_memory_is_short.py`, which may still fail.

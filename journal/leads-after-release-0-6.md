@@ -7,7 +7,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 - A removal trusts that a living run's snapshot can be written again. If that replay fails, there is only an alert. No alert comes if both copies of a deleted run's file go at once.
 - A leader of 0.6 enforces none of the new guards, and only partly guards retries.
 - A series' rows that 0.6 wrote can still be swapped unnoticed. A `DELETE` of a series without `order=` that a proxy holds up can end a later order.
-- A flipped bit is not noticed in migrants on their way, in forces and trees, in black holes' paths, or in a record between its making and its writing.
+- A flipped bit is not noticed in forces and trees, in black holes' paths, or in a record between its making and its writing.
 - If a member never returns from an upgrade from 0.5, its snapshots stay incomplete, and no alert names them. That showed in three runs.
 
 **Answers**
@@ -21,7 +21,6 @@ The authors of those fixes and their testers (all models) named these. None has 
 - A large side run gets no grace for its first copies, and stalling links are judged only by the active run. A side run that repeats a step still opens a new epoch.
 - A thread that spins in a new run's first three steps still costs two minutes.
 - During a track through 20,000 kept steps, an unoptimised build on shared cores kept 28 of 52 steps a second, where four fifths are promised.
-- The list of snapshots reserves no memory, and a wait for a pin's copies ignores a hang-up. The room for a series of `bound` with members is estimated too low.
 - A submitter's own client can reuse the ID of its own deleted run. A hostile member can cause rechecks without a signed sample.
 
 **Tests**

@@ -1,7 +1,7 @@
 # What the simulator faked
 
 Most bugs of release 0.6 lay in parts that the simulator replaced or left out. [Four options](../tests/sim/README.md#options-for-storms) now run those parts, and every seed ends with a restart of all members.
-The first 60 seeds of each found [a series that hung](bugs/series-hung-after-a-revocation.md), and a new situation found that [repair can pass its limit](bug-repair-can-pass-its-limit.md).
+The first 60 seeds of each found [a series that hung](bugs/series-hung-after-a-revocation.md), and a new situation found that [repair can pass its limit](bugs/repair-can-pass-its-limit.md).
 
 **Real files.** HDF5 writes its own files, so snapshots cannot go behind `Disk`. The simulator gives each server a real folder instead, and controls only the threads, the date and the random choices.
 Seeds still repeat exactly. The price is that these files lose nothing in a power cut.

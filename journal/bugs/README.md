@@ -23,7 +23,6 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The epochs stormed when the last other disk filled while the servers with room were leaving](full-server-keeps-its-slices.md)
 - [A long history ended with a step that answered 410](history-ended-with-a-missing-step.md)
 - [A hung disk stopped a side run for 7 s](hung-disk-stops-side-runs.md)
-- [A slow lab was never left out while only runs with a share advanced](slow-lab-stays-under-a-side-run.md)
 - [The end of one pinned block could cost another its replayed step](inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](inner-block-costs-the-pin.md)
 - [With many kept steps, the inventory stalled repair and the status was false](inventory-of-many-steps.md)
@@ -52,14 +51,16 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A release through a branch ended the pin on its parent's step](release-through-a-branch.md)
 - [`remove` neither ended nor refused beside one full disk](removal-beside-a-full-disk-never-ends.md)
 - [`remove` was refused while room was lacking for a moment](removal-refused-for-a-moment.md)
+- [Repair can take a crowded disk beyond 85%](repair-can-pass-its-limit.md)
 - [Repair filled the disks, so one crash stopped the run](repair-filled-the-disks.md)
+- [Repair can stay a few kept steps behind a run for good](repair-trails-a-run.md)
 - [A replay beside the run kept tight disks full](replay-fills-tight-disks.md)
 - [Frequent restarts kept old steps on the disks](restarts-keep-recent-steps.md)
 - [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
 - [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
+- [A slow lab was never left out while only runs with a share advanced](slow-lab-stays-under-a-side-run.md)
 - [A small disk cost steps their second lab, and the status did not say so](small-disk-lost-the-second-lab.md)
-- [Repair can stay a few kept steps behind a run for good](repair-trails-a-run.md)
 - [Kept steps fill small disks for good](small-disks-stay-full.md)
 - [A thread that spun before its epoch's first commit stopped the run for two minutes](spin-before-the-first-commit.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
@@ -208,6 +209,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A removal gave up second copies while only one machine was present](removal-with-one-machine-present.md)
 - [A removal began again when the leader was removed with it](removals-begin-again.md) (replaced: [departures are committed](../committed-departures.md))
 - [A slow removal made the leader refuse all commands](removals-crowd-out-commands.md)
+- [`remove` can refuse a dead server for a snapshot that it does not have](remove-doubts-without-need.md)
 - [`remove` guessed which snapshots a dead server had](remove-guessed-what-a-dead-server-had.md)
 - [The removal of a leader begins again if its successor gives it a copy](removed-leader-gets-a-copy.md)
 - [A removed server came back by itself](removed-server-returns.md)
@@ -296,6 +298,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A hung `--snapshot-dir` blocked HDF5 answers, and held up the snapshots](hung-snapshot-folder-blocked-answers.md)
 - [`leave` made no second copies of snapshots](leave-made-no-second-copies-of-snapshots.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](linked-copy-spoiled-receipts.md)
+- [A new leader gives the snapshots of absent servers a third copy](new-leader-makes-third-copies.md)
 - [Another `--snapshot-every` dropped the snapshots that were still due](new-period-dropped-due-snapshots.md)
 - [A new period of snapshots was applied to the past](new-snapshot-period-rewrote-the-past.md)
 - [An old snapshot file with a damaged header was served while other servers were down](old-header-with-no-witness.md)
@@ -314,6 +317,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A snapshot that needed a replay was skipped or held up for no good reason](snapshot-replays-were-refused.md)
 - [A snapshot was skipped, and a replay failed, while their only source was being restored](snapshot-skipped-during-a-restoration.md)
 - [A submitter's run was refused for headers that its snapshots never have](snapshots-counted-types-that-a-model-lacks.md)
+- [Snapshots held each other up](snapshots-held-each-other-up.md)
 - [Snapshots kept a single copy in silence when other labs were full](snapshots-kept-one-copy-in-silence.md)
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
 - [Snapshots were skipped although some servers had room](snapshots-skipped-with-room-left.md)
@@ -331,13 +335,14 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Old digests could be lost for good](digests-were-lost-for-good.md)
 - [A drain and a removal together could lose old digests](drain-took-the-digests.md)
 - [A submitter's own client could upload duplicate IDs](duplicate-ids-across-slices.md)
+- [A bit that flipped in a migrant was committed](flipped-bit-in-a-migrant.md)
 - [One flipped bit in an owner's memory committed steps that no disk could rebuild](flipped-bit-lost-committed-steps.md)
 - [One flipped bit in a mass froze the pool in silence](flipped-mass-froze-the-pool.md)
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
 - [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
-- [A needed server that was far behind got all its commits in one message](needed-server-gets-all-commits-at-once.md)
 - [Nothing bounded the histories of finished runs](metadata-log-has-no-bound.md)
+- [A needed server that was far behind got all its commits in one message](needed-server-gets-all-commits-at-once.md)
 - [A returning server waited for commits that were not coming](piece-awaited-in-vain.md)
 - [Moving a pool to new servers lost old digests](removal-took-the-digests.md)
 - [A power cut lost the rows of whole series](series-rows-not-synced.md)

@@ -8,6 +8,6 @@
 
 **The fix.** The leader remembers on which servers it last saw each file. It waits only if all of those still have the file or are expected back.
 
-**The cost.** A new leader remembers nothing, so it copies every file of which it sees one copy. If servers are absent at that time, their files get a third copy, which stays.
+**The cost.** A new leader remembers nothing, so it copies every file of which it sees one copy. If servers are absent at that time, their files get a third copy. That was [mended later](new-leader-makes-third-copies.md).
 
 **The test.** `test_an_absent_server_delays_only_the_copying_of_its_own_files` in `tests/cluster/test_last_copies_of_snapshots.py`.

@@ -16,5 +16,5 @@ The tester's script made 12 flips of velocities, of which 4 were noticed. The sc
 
 **Cost.** Three more tallies for each particle and leapfrog step. In two runs of `leapfrog_bench` on a busy machine, `depart` and `finish` together rose from 23.6 and 27.4 ns a particle to 29.2 and 30.9 ns. A base costs one more tally, 2.7 ns.
 
-**What it does not cover,** by reading. A flip in a migrant on its way, in a force or in the tree is stored as it was computed, so it spoils a step as a wrong force does. If it makes a force on another server infinite, the run
+**What it does not cover,** by reading. [Migrants](flipped-bit-in-a-migrant.md) were covered later. A flip in a force or in the tree is stored as it was computed, so it spoils a step as a wrong force does. If it makes a force on another server infinite, the run
 fails until it is resumed. No sum covers a record between its making and its writing, the black holes' paths, or the last kicks of a hot slice that is taken over with no change to apply.

@@ -12,7 +12,7 @@ A silent server may go only if the others account for all of them.
 
 **What failed.** The tester's advice was to note more pairs of servers. Any such relation misses a disk that was emptied, so we did not follow it. The older inferences remain for a pool from 0.6 that loses a server before its first census.
 A tester of this fix (a model) then lost a last copy in two more ways. The count was one for the whole pool, so a new snapshot that a crashed leader had not counted hid a missing one. And a lone receipt still counted only between such pairs.
-Both are mended (`SnapshotCensus`, and `test_an_heir_is_not_removed_with_a_file_that_the_other_holder_has_lost`). [Two needless refusals](../bug-remove-doubts-without-need.md) remain.
+Both are mended (`SnapshotCensus`, and `test_an_heir_is_not_removed_with_a_file_that_the_other_holder_has_lost`). [Two needless refusals](remove-doubts-without-need.md) were mended later.
 
 **The cost.** One more commit of metadata for each snapshot. After a forced removal has given a snapshot up, other dead servers need `--force` too until every member has answered once.
 

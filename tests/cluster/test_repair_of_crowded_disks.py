@@ -1,8 +1,7 @@
-"""Seeds of the simulator that fail. Almost any change of the servers gives a seed another history."""
+"""Repair takes no disk so far that it gets no new steps."""
 
 import subprocess
 
-from support.known_issue import known_issue
 from support.program import BINARY
 
 
@@ -11,5 +10,4 @@ def test_repair_fills_no_crowded_disk():
     done = subprocess.run([BINARY.with_name("driftwell_sim"), *flags.split()], capture_output=True, text=True)
     failures = [line for line in done.stdout.splitlines() if "FAILED" in line]
     assert "10 seeds" in done.stdout and all(line.endswith("repair fills a disk") for line in failures), failures
-    with known_issue("repair-can-pass-its-limit", always=False):
-        assert not failures
+    assert not failures

@@ -1,0 +1,14 @@
+# A new leader gives the snapshots of absent servers a third copy
+
+**Found by.** An independent tester of [the fix that causes it](absent-server-held-up-others-copies.md) (a model). We kept that fix, since the bug that it mends lost data.
+
+**How it shows.** The leader of five servers is killed, and returns after 30 s. Over half of the files then have three copies for good, which take room from later snapshots.
+
+**The cause.** Only the leader remembers where each copy was last seen, so its successor takes every absent copy for lost.
+
+**The fix.** The committed census has a mark for each server, which is the exclusive or of its files' checksums. A leader waits if the files with one listed copy have exactly the joint mark of the absent servers.
+Any other loss makes the marks differ, and it then copies as before. We did not let it remove surplus copies, since a mistake there would lose data.
+
+**The cost.** The census takes up to 64 bytes for each server. A new leader still makes third copies if another file was lost or taken away at the same time.
+
+**The tests.** `test_a_short_absence_of_the_leader_copies_no_snapshot` and `test_a_new_leader_restores_a_copy_that_was_lost_as_the_old_one_went` in `tests/cluster/test_snapshots_of_an_absent_server.py`.
