@@ -103,7 +103,8 @@ def test_the_files_of_a_member_that_is_now_a_guest_count_as_no_copies(tmp_path):
         wait_until(lambda: len(on_members()) == 2, "a second copy on a member", 60)
 
 
-def test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied(tmp_path):
+@pytest.mark.parametrize("hangs_first", [False, True])
+def test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied(hangs_first, tmp_path):
     with pool_of(tmp_path, "abc") as labs:
         victim, slow = sorted(set(labs.servers) - {status_of(labs)["leader"]})
         labs.servers[slow].kill()
@@ -115,8 +116,8 @@ def test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied(
         labs.operate("submit", "--ic", "plummer:n=6000", "--name", "a", "--steps", 0, "--snapshot-every", 1)
         wait_until(lambda: list(labs.servers[victim].dir.glob("snapshots/*/.*.receipt"))
                    and list(labs.servers[slow].dir.glob("snapshots/*/.*.partial")), "one file, and a hung one")
-        time.sleep(0.7)  # For the first writer's answer to reach the leader.
-        labs.servers[victim].signal(signal.SIGSTOP)
+        time.sleep(0.7 if hangs_first else 1)  # For the first writer's answer to reach the leader.
+        labs.servers[victim].signal(signal.SIGSTOP if hangs_first else signal.SIGKILL)
         release_the_snapshots(tmp_path)
         time.sleep(1.5)
         labs.servers.pop(victim).kill()

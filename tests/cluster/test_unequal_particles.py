@@ -83,14 +83,15 @@ def test_coarse_particles_in_a_fine_dwarf_are_no_centres(run_of, host, dwarf, se
         assert np.linalg.norm(found.centres - own.centres[0], axis=1).min() < own.radii[0]
 
 
-def test_a_sampled_group_selects_its_mass_after_a_passage(run_of):
-    run = run_of("encounter:n=160000,2.separation=60,2.pericentre=8", "--dt", 0.004, "--substeps", 90,
+@pytest.mark.parametrize("dt, substeps, most_left", [(0.002, 80, np.inf), (0.004, 90, 0.9)])
+def test_a_sampled_group_selects_its_mass_after_a_passage(run_of, dt, substeps, most_left):
+    run = run_of("encounter:n=160000,2.separation=60,2.pericentre=8", "--dt", dt, "--substeps", substeps,
                  "--softening", 0.8, "--accuracy", 0.01, steps=1)
     first, step = run.wait(0).groups(), run.wait(1)
     groups = step.groups()
     for number in 1, 2:
         row = groups.ids.tolist().index(number)
-        assert groups.sampled[row] and groups.masses[row] < 0.9 * first.masses[number - 1]
+        assert groups.sampled[row] and groups.masses[row] < most_left * first.masses[number - 1]
         assert step.sums(group=number).mass == pytest.approx(groups.masses[row], rel=0.03)
 
 

@@ -53,6 +53,7 @@ double check_outlines(const std::string& model, size_t slice_count, double accur
 TEST(SliceOutline, MeetsTheAccuracyAndLeavesMostSlicesFar) {
   constexpr int kSlices = 128;
   for (const char* model : {"merger", "collapse", "galaxy"}) {
+    for (const double accuracy : {1e-3, 1e-5}) check_outlines(model, 16, accuracy);
     EXPECT_LT(10 * check_outlines(model, kSlices, 1e-3), kSlices) << model;
     EXPECT_LT(3 * check_outlines(model, kSlices, 1e-5), kSlices) << model;
   }
