@@ -386,6 +386,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
 - [Some saved files did not show that their step is not sound](doubt-was-missing-from-some-files.md)
 - [A server with a fast clock brought a deleted series back](fast-clock-revived-a-series.md)
+- [A small server refused the potentials of five particles](few-potentials-claimed-much-memory.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [`groups` listed patches of cold discs](groups-listed-patches-of-discs.md)
 - [`groups` missed most of the stars about close black holes](groups-missed-close-black-holes.md)
@@ -428,6 +429,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The files of series were not scrubbed](series-were-not-scrubbed.md)
 - [One client's hang-up cut another's download](shared-download-was-cut.md)
 - [Two slow readers shut everyone out of bulk work](slow-readers-block-bulk-work.md)
+- [One small server made series fail for good](small-keeper-failed-a-series.md)
 - [A 503 from a server that was out of touch named no run](stale-refusal-names-no-run.md)
 - [`groups` missed a system that one body dominates](stars-of-a-black-hole-were-no-group.md)
 - [Three answers that were not true: a 429, a 413 and a silent pool](three-untrue-answers.md)

@@ -8,6 +8,6 @@
 
 **The fix.** A snapshot stays due until the servers that answer have all of it, after the copying. Otherwise it is written again, while its step is still held.
 
-**The test.** `test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied` in `tests/cluster/test_snapshots_stay_safe.py`.
+**The test.** `test_a_snapshot_is_written_again_if_a_writer_dies_before_its_file_is_copied` in `tests/cluster/test_snapshots_stay_safe.py`. Only its case in which the writer hangs first fails without the fix.
 
 **The cost.** A writer that is only away for that moment causes a second writing.

@@ -17,9 +17,12 @@ Admission::Ticket AnswerMemory::claim(const std::string& user, uint64_t bytes, c
   return {this, [place, claim](void*) { claim->set(0); }};
 }
 
+uint64_t AnswerMemory::within_reach(uint64_t bytes) const {
+  return bytes > part(kMaxShareForAnAnswer) ? part(kSureShareForAnswers) : bytes;
+}
+
 void AnswerMemory::require_room(uint64_t bytes) const {
   constexpr uint64_t kMegabyte = 1'000'000;
-  const auto part = [&](double share) { return static_cast<uint64_t>(share * static_cast<double>(limit_bytes_)); };
   const uint64_t ever = part(kMaxShareForAnAnswer);
   const uint64_t now = std::clamp(account_.room_for(MemoryUse::answers), part(kSureShareForAnswers), ever);
   if (bytes <= now) return;

@@ -16,8 +16,11 @@ class AnswerMemory {
   // Waits for other answers, or throws a 429. Throws a 503 at once if the runs leave too little, and a 413 if even an
   // idle server would have too little.
   Admission::Ticket claim(const std::string& user, uint64_t bytes, const Cancellation& cancellation);
+  // For an answer that must not be refused for good. If it would be, this gives less, which admits it alone.
+  uint64_t within_reach(uint64_t bytes) const;
 
  private:
+  uint64_t part(double share) const { return static_cast<uint64_t>(share * static_cast<double>(limit_bytes_)); }
   void require_room(uint64_t bytes) const;
 
   MemoryAccount& account_;

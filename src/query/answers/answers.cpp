@@ -39,7 +39,7 @@ size_t Room::scans_ahead_in_bulk() const {
 }
 
 Admission::Ticket Room::admit_bytes(const Asker& asker, uint64_t bytes) {
-  return memory_.claim(asker.user, bytes, *asker.cancellation);
+  return memory_.claim(asker.user, asker.is_series ? memory_.within_reach(bytes) : bytes, *asker.cancellation);
 }
 
 Admission::Ticket Room::with_memory(Admission::Ticket place, const Asker& asker, uint64_t bytes) {

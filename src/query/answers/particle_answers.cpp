@@ -2,6 +2,8 @@
 // honest status code, and a slow client holds up nobody else.
 #include <algorithm>
 
+#include <numeric>
+
 #include "dynamics/external_field.h"
 #include "proto/query.pb.h"
 #include "query/answers/answers.h"
@@ -175,18 +177,26 @@ class Fetcher {
   std::shared_ptr<const ResultSet> fetch(const pb::Selection& selection) {
     const bool scans_all =
         (selection.has_sample() || selection.has_id_range() || !selection.cuts().empty()) && selection.ids().empty();
+    const auto admit = [&] {
+      reader_.set_urgency(selection.ids_size() > kMaxSmallIds ? pb::QueryTask::WIDE : pb::QueryTask::SMALL);
+      return scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
+    };
     result_->physics = reader_.physics();
     result_->has_potentials = has(fields_, "potential");
     if (!selection.ids().empty()) reserve_answer(selection.ids_size());
     // This is the long wait, so it comes before any particle is in memory.
     if (has(fields_, "potential")) {
-      const uint64_t most = selection.ids().empty() ? kMaxInMemory : selection.ids_size();
+      uint64_t most = selection.ids_size();
+      if (most == 0) {
+        const Admission::Ticket counting = admit();
+        const std::array<uint64_t, kTypes> counts = reader_.count_types(selection);
+        most = std::min(kMaxInMemory, std::reduce(counts.begin(), counts.end()));
+      }
       place_for_potentials_ =
           room_.admit_bulk(reader_, std::min(most, reader_.commit().tally().count()) * kMemoryBytesPerPotential +
                                         reader_.map().slices_size() * SliceOutline::kMostBytes);
     }
-    reader_.set_urgency(selection.ids_size() > kMaxSmallIds ? pb::QueryTask::WIDE : pb::QueryTask::SMALL);
-    place_ = scans_all ? room_.admit_wide(reader_, selection) : room_.admit_small(reader_.asker());
+    place_ = admit();
     if (!selection.ids().empty()) claim_memory(selection.ids_size());  // Its first scan brings everything.
     pb::Pick pick;
     pick.set_without_positions(!has(fields_, "coordinates") && !has(fields_, "potential"));

@@ -76,6 +76,7 @@ struct Asker {
   std::shared_ptr<Cancellation> cancellation = std::make_shared<Cancellation>();
   std::shared_ptr<RequestBudget> budget = std::make_shared<RequestBudget>();
   bool holds_key = false;  // Whether the request was signed with an operator's key.
+  bool is_series = false;  // It cannot turn to another server.
 
   // Waits until an answer of about that size may be computed for this user, or throws a 429.
   void reserve_answer(uint64_t bytes) const { budget->reserve_answer(bytes, *cancellation); }
@@ -141,7 +142,7 @@ class StepReader {
   Sums bin(const pb::Selection& selection, const pb::Binning& binning);
   // Several reductions at the same time. Each binning goes with the selection at its index.
   std::vector<Sums> bin_each(std::span<const pb::Selection> selections, std::span<const pb::Binning> binnings);
-  std::array<uint64_t, kTypes> count_types();
+  std::array<uint64_t, kTypes> count_types(const pb::Selection& selection = {});
   // query/holder/census.h says what the sums are.
   Sums take_census(const pb::Selection& selection, const pb::Census& census);
   // query/holder/expansion.h says what the sums are.

@@ -239,6 +239,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
     }
     Computation& computation = computations_[id];
     computation.asker.user = order.definition->owner();
+    computation.asker.is_series = true;
     computation.revocations = rows->salt();
     computation.thread = pool_.watch.threads().start([this, order, &computation] {
       try {
