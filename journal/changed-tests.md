@@ -586,3 +586,31 @@ Another independent reviewer (a model) read four later changes.
 - ffd2b082 demands no snapshot of a step that a run commits after its deletion. It accepts more, but is as strict about what is promised: seed 53 confirmed the deletion at step 12, and committed step 15 two seconds later. P80 does not state that exception.
 - 610bb0b2 splits the same 60 seeds of each option into three tests.
 - 247bc1b6 is stricter. It replaces three suppressions of races by an annotation, though those of two destructors remain.
+
+### Changes up to 8102a176
+
+An independent reviewer (a model), who wrote none of these, read be07a53f and the changes to existing tests from a8da98fd to 8102a176, and ran none.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| be07a53f | The simulator has files and small caps as options, and takes a broken stream for a 503 | Stricter. It adds referees, and seeds without those options draw the same faults. Streams had not been read at all |
+| 02d51a1f | A copy of a series is a file whose rows are whole and still hold, and not one of the largest size | Stricter. Two equal files that were partial or void used to pass |
+| ecf1df75 | A snapshot may be missing if the pool skipped it | Justified by P80 and P369, though looser. The simulator must have filled disks at some time, the alert must say that there was no room, and the pool must list that very step |
+| 41dabc9c | A storm counts a newcomer without a journal toward its limit on damage | Justified, though it withholds some faults. The rule that every majority keeps a whole journal is the same. But the referee takes the server's word for the damage, and should also demand a power cut |
+| ada69610 | Tests of HTTPS name their hosts, or first give a command that certifies them | As strict. They had relied on the bug against P161, and a revoked lab must still be refused for its revocation alone |
+| eb58f1c6 | `latest` of a waiting run gets a 503, and not a 404 | Stricter. The old test demanded a breach of P36 |
+| 30f99c22 | Two expected failures show what is left of their bugs | As strict. Their old cases are ordinary tests in 719f43a3 |
+| b92d52a3, c418b67d | The forces of a run with substeps must be checked, where the tests had demanded a refusal. The expected failure has a large run | Stricter about P105 and P313. But P425 still promises an alert for every such run, and that alert is not tested for one that is too large to check |
+| 41b9ec31 | A submitter has 2 MB and its snapshots count for 1.1, in place of 3 and 1.9 | As strict. The work and both refusals stay, and an unchanged test compares the count with the real files. It should have been a commit of its own |
+| b0c158d9 | A sampled group's selection is judged at the time 0.36, and not 0.16 | **Not as strict.** No promise demands that the groups have lost a tenth by the earlier time, but the selection's 3% should still be checked there too |
+| eadb601c | A new test of outlines allows twice the error, and 12.8 and 42.7 near slices in place of 5 and 12 | **Looser,** though it still demands the accuracy of P51, and no promise limits the near slices. It also dropped the case of 16 slices, which it did not declare |
+| 03689d92 | A new test pauses a snapshot's writer after 0.7 s and kills it later, where it had killed it after 1 s | **Not shown to be as strict.** The assertion is the same, but the fault and its timing changed, with no reason given and in a commit about something else. Both orders should be tested |
+| b68b4a90, 4523c64b, de7227b7, 7ab30963 | Expected failures about hosts, tiny forces, certificates and absent servers' snapshots became ordinary tests | As strict or stricter. Invitations of 0.6 keep their bug, which a new expected failure shows |
+| 7a9c2e26, 66782648 | The expected failure of a stopped newcomer became an ordinary test | Stricter. It has the same waits and a second case, and the pool must then grow |
+| b95a1a15 | Expected failures about a merger, a patch of a disc and a diffuse satellite became ordinary tests | Stricter on the whole, with the same models and seeds. A group's mass is now taken from its selection, and the disc has `--accuracy 0.01` |
+| 19e6cc0e | Mistakes in connecting are tried with 0.2 s of patience | As strict. The messages are the same, and P106 demands the wait |
+| 70a934ba | A unit test compares only the potentials of chosen particles | Justified, since the function now promises only those. They must still be exactly those of a whole pass |
+| bf061671, d7ed4c97 | The simulator charges CPU time for side jobs in three new situations | As strict. The first commit did so for all seeds, and the second undid that |
+| 829ae834, 33b8185a | The simulator's allocator reuses the blocks of threads that have ended | As strict. The seeds and their limit on CPU time are the same |
+
+The other commits in that range add cases or rules, adapt fixtures or wrap lines. No line of `tests/promises.md` or `tests/further-promises.md` became weaker.
