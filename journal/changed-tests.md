@@ -614,3 +614,6 @@ An independent reviewer (a model), who wrote none of these, read be07a53f and th
 | 829ae834, 33b8185a | The simulator's allocator reuses the blocks of threads that have ended | As strict. The seeds and their limit on CPU time are the same |
 
 The other commits in that range add cases or rules, adapt fixtures or wrap lines. No line of `tests/promises.md` or `tests/further-promises.md` became weaker.
+
+The lead engineer then restored the dropped cases of 03689d92, b0c158d9 and eadb601c, and reworded P425. The reviewer has not read those changes.
+The looser limits of eadb601c stay, the alert for a run that is too large to check has no test, and the objection to 41dabc9c is open.
