@@ -66,10 +66,12 @@ struct QueryService::Parts {
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         digests(watch, client, net.tree, config.digests_folder, config.seed),
-        pool{watch, client, commands, digests, mass_models, catalogues, 0, particles_in_later_scan(config)},
+        catalogues(watch, config.limit_bytes),
+        memory(threads, MemoryAccount::of_process(), config.limit_bytes),
+        pool{watch, client, commands, digests, mass_models, catalogues, memory, 0, particles_in_later_scan(config)},
         snapshots(pool, net.tree, config.snapshot_folder, config.scratch_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts,
-             config.limit_bytes),
+             memory),
         answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),
         track_pieces(watch, answer_bytes(config) / kAnswersPerTrackPieces),
         max_remembered_body_bytes(answer_bytes(config) / kAnswersPerBody),
@@ -169,7 +171,8 @@ struct QueryService::Parts {
   EngineClient client;
   DigestLog digests;
   MassModels mass_models{watch};
-  Catalogues catalogues{watch};
+  Catalogues catalogues;
+  AnswerMemory memory;
   const PoolAccess pool;
   Snapshots snapshots;
   Room room;

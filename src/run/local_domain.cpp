@@ -178,9 +178,11 @@ uint64_t LocalDomain::owned_count() const {
   return count;
 }
 
-// Hedged walks and hot slices make way for the owned particles. The arrivals are not yet in `slices_`.
+// Hedged walks, hot slices and queries make way for the owned particles. The arrivals are not yet in `slices_`.
 void LocalDomain::fit_hot_slices(uint64_t arrivals) {
   const uint64_t owned = owned_count() + arrivals;
+  const bool grows =
+      owned > most_owned_ || static_cast<double>(arrivals) > kShareOfArrivalsReserved * static_cast<double>(owned);
   most_owned_ = std::max(most_owned_, owned);
   const auto bytes_with = [&](double arriving) {
     return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
@@ -190,6 +192,7 @@ void LocalDomain::fit_hot_slices(uint64_t arrivals) {
   owned_bytes_ = std::max(used_bytes_, bytes_with(kShareOfArrivalsReserved * static_cast<double>(owned)));
   if (memory_bytes_ != 0 && owned_bytes_ + hedged_walks_bytes_ > memory_bytes_) free_hedged_walks_memory();
   leave_the_rest_to_hot_slices();
+  if (grows) claim_.await_room();
 }
 
 void LocalDomain::leave_the_rest_to_hot_slices() {

@@ -1,5 +1,5 @@
 // Lets queries in by their estimated cost, before any server works on them. A query that has been let in is finished:
-// the servers that it reaches queue its work, and never refuse it.
+// the servers that it reaches queue its work, and refuse it only if they have no memory even for that.
 #pragma once
 
 #include <list>

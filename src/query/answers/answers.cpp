@@ -1,10 +1,18 @@
 #include "query/answers/answers.h"
 
+#include "net/params.h"
 #include "query/params.h"
 
 namespace driftwell {
 
 using namespace query_params;
+
+namespace {
+
+// Each server that is asked gets a copy of the list, and makes a table of it.
+uint64_t bytes_for_ids(const pb::Selection& selection) { return uint64_t{200} * selection.ids_size(); }
+
+}  // namespace
 
 Admission::Ticket Room::admit_small(const Asker& asker) {
   return small_.admit(asker.user, 1 / kMaxSmallQueries, *asker.cancellation);
@@ -14,8 +22,7 @@ Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& sele
                                    uint64_t particles) {
   constexpr double kBytesPerCell = 3 * sizeof(double);  // Its sum, its value, and that again in the body.
   constexpr double kBytesPerParticle = 500;             // As it arrives, as it is worked on, and as JSON.
-  constexpr double kBytesPerId = 200;  // Each server that is asked gets a copy of the list, and makes a table of it.
-  const double bytes = static_cast<double>(cells) * kBytesPerCell + selection.ids_size() * kBytesPerId +
+  const double bytes = static_cast<double>(cells) * kBytesPerCell + static_cast<double>(bytes_for_ids(selection)) +
                        static_cast<double>(std::min(particles, reader.commit().tally().count())) * kBytesPerParticle;
   if (cells > 0) reader.asker().reserve_answer(cells * sizeof(double));
   const double cost = std::max({1 / kMaxSmallQueries, reader.estimate_seconds(selection) / kMaxWideSeconds,
@@ -32,6 +39,15 @@ Admission::Ticket Room::admit_bulk(StepReader& reader, uint64_t memory_bytes) {
   const Asker& asker = reader.asker();
   Admission& places = asker.holds_key ? operators_bulk_ : bulk_;
   return with_memory(places.admit(asker.user, cost, *asker.cancellation), asker, memory_bytes);
+}
+
+Admission::Ticket Room::admit_sums(StepReader& reader, uint64_t moments, const pb::Selection& selection) {
+  constexpr uint64_t kCopiesOfTheTotal = 2;
+  const uint64_t each = moments * sizeof(ReproducibleSum);
+  const uint64_t unmerged =
+      std::min<uint64_t>(each * reader.pool().watch.view()->config->members_size(), 2 * net::kMaxUnmergedBytes);
+  // The list has been sent before any sums come.
+  return admit_bulk(reader, std::max(unmerged + kCopiesOfTheTotal * each, bytes_for_ids(selection)));
 }
 
 size_t Room::scans_ahead_in_bulk() const {

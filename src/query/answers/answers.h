@@ -21,7 +21,7 @@ namespace driftwell {
 class Room {
  public:
   Room(Threads& threads, std::filesystem::path scratch_folder, DiskQuota* disk_quota, uint64_t memory_bytes,
-       uint64_t limit_bytes)
+       AnswerMemory& memory)
       : scratch_folder_(std::move(scratch_folder)),
         disk_quota_(disk_quota),
         memory_bytes_(memory_bytes),
@@ -31,7 +31,7 @@ class Room {
         wide_(threads),
         bulk_(threads),
         operators_bulk_(threads),
-        memory_(threads, MemoryAccount::of_process(), limit_bytes),
+        memory_(memory),
         transfers_(threads, (query_params::kMaxTransfersOfUser + 0.5) / max_transfers_) {}
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
@@ -48,6 +48,8 @@ class Room {
                                uint64_t particles = 0);
   // A bulk one passes through the scratch folder, or takes long. Signed requests have places of their own.
   Admission::Ticket admit_bulk(StepReader& reader, uint64_t memory_bytes = 0);
+  // The same for one to which every holder sends so many reproducible sums.
+  Admission::Ticket admit_sums(StepReader& reader, uint64_t moments, const pb::Selection& selection = {});
   // For how many more scans of particles such a place has memory.
   size_t scans_ahead_in_bulk() const;
 
@@ -78,7 +80,7 @@ class Room {
   Admission wide_;
   Admission bulk_;
   Admission operators_bulk_;
-  AnswerMemory memory_;
+  AnswerMemory& memory_;
   Admission transfers_;
   std::atomic<uint64_t> scratch_bytes_ = 0;
   std::atomic<unsigned> full_first_scans_ = 0;

@@ -60,7 +60,7 @@ std::vector<Field> fields_at(StepReader& reader, Room& room, const std::vector<d
     }
     probes.push_back(probe);
   }
-  const Admission::Ticket ticket = room.admit_bulk(reader);
+  const Admission::Ticket ticket = room.admit_sums(reader, kFieldTerms * probes.size());
   const Sums sums = reader.field_at(probes, pb::FieldAt::DIRECT);
   std::vector<Field> fields;
   for (size_t i = 0; i < probes.size(); ++i) {
@@ -114,9 +114,9 @@ Answerer ask_expansion(Parameters& parameters) {
   expansion.set_lmax(parameters.whole("lmax", 0, kMaxAngularOrder).value_or(6));
   return [=, selection = parameters.selection(), format = parameters.choice("format", {"json", "npz"})](
              StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_bulk(reader);
-    const Coefficients found = coefficients_of(expansion, reader.expand(selection, expansion));
     const std::vector<uint64_t> shape{expansion.nmax() + 1, expansion.lmax() + 1, expansion.lmax() + 1};
+    const Admission::Ticket ticket = room.admit_sums(reader, 2 * shape[0] * shape[1] * shape[2], selection);
+    const Coefficients found = coefficients_of(expansion, reader.expand(selection, expansion));
     return table_response(
         reader,
         {make_array("cos_coefficients", found.cos, shape), make_array("sin_coefficients", found.sin, shape),

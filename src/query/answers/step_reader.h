@@ -24,6 +24,7 @@ constexpr const char* kStepHeader = "Driftwell-Step";
 // What the force on one particle costs, in the items of StepReader::compute.
 constexpr uint64_t kItemsPerForce = 20;
 
+class AnswerMemory;
 class Catalogues;
 class MassModels;
 
@@ -35,13 +36,14 @@ struct PoolAccess {
   DigestLog& digests;
   MassModels& mass_models;
   Catalogues& catalogues;
+  AnswerMemory& memory;
   RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
   uint64_t particles_in_later_scan = query_params::kParticlesInLaterScan;
 
   // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.
   PoolView view() const { return watch.trusted_view()->for_run(run); }
   PoolAccess for_run(RunId other) const {
-    return {watch, engine, commands, digests, mass_models, catalogues, other, particles_in_later_scan};
+    return {watch, engine, commands, digests, mass_models, catalogues, memory, other, particles_in_later_scan};
   }
 };
 

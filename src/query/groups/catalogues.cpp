@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kGroupsLast = 1h;
 constexpr Duration kMembersLast = 5min;
 constexpr size_t kBytesOfAGroup = 5000, kBytesOfABlock = 64;
-constexpr size_t kMemoBytes = 48 << 20;
+constexpr uint64_t kMemoBytes = 48 << 20, kLimitOverMemo = 32;
 constexpr double kMaxSearches = 4;
 // Every server that is scanned gets a selection's sets, at 15 bytes a block.
 constexpr size_t kMaxBlocks = 300'000;
@@ -252,11 +252,12 @@ std::vector<Contender> Catalogue::contest_of(size_t contender) const {
   return contest;
 }
 
-Catalogues::Catalogues(const ViewWatch& watch)
+Catalogues::Catalogues(const ViewWatch& watch, uint64_t limit_bytes)
     : searches_(watch.threads()),
-      catalogues_(watch, kMemoBytes,
+      catalogues_(watch, std::min(kMemoBytes, limit_bytes / kLimitOverMemo),
                   [](const Catalogue& catalogue) { return catalogue.contenders.size() * kBytesOfAGroup; }),
-      members_(watch, kMemoBytes, [](const IdSet& ids) { return ids.blocks() * kBytesOfABlock; }) {}
+      members_(watch, std::min(kMemoBytes, limit_bytes / kLimitOverMemo),
+               [](const IdSet& ids) { return ids.blocks() * kBytesOfABlock; }) {}
 
 SharedCatalogue Catalogues::catalogue_of(StepReader reader, const SharedCatalogue& reference) {
   const std::string key = key_of(reader, reference ? reference->reference_step : reader.step());
@@ -279,6 +280,7 @@ std::shared_ptr<const IdSet> Catalogues::members_of(StepReader reader, const Cat
   if (group->findings.count() * share > kMaxMembers) refuse_large_set();
   reader.set_urgency(pb::QueryTask::WIDE);
   return members_.get(fmt::format("{} {} {}", key_of(reader, catalogue.reference_step), id, share), kMembersLast, [&] {
+    const Admission::Ticket memory = claim_memory(reader, pb::GroupErrand::MEASURE);
     const std::vector<Contender> contest = catalogue.contest_of(group->contender);
     if (!group->findings.is_exact())
       return members_by_model(reader, contest, catalogue.reference_step, group->measured, share);

@@ -36,7 +36,8 @@ using SharedCatalogue = std::shared_ptr<const Catalogue>;
 // Remembers recent results. Any thread. Methods block, and throw as `find_groups` does, or a 429.
 class Catalogues {
  public:
-  explicit Catalogues(const ViewWatch& watch);
+  // `limit_bytes` is the whole server's memory.
+  Catalogues(const ViewWatch& watch, uint64_t limit_bytes);
 
   SharedCatalogue get(const StepReader& reader, std::optional<uint64_t> reference_step);
   // Replaces the selection's `groups` by sets of IDs. Throws a 400 for an unknown group, and a 413 for too large a set.

@@ -8,6 +8,7 @@
 #include "dynamics/groups/seeds.h"
 #include "dynamics/unbinding.h"
 #include "dynamics/weights.h"
+#include "query/answers/answer_memory.h"
 #include "query/answers/parameters.h"
 #include "query/answers/samples.h"
 #include "store/wire.h"
@@ -202,6 +203,7 @@ pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contender
 }
 
 pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
+  const Admission::Ticket memory = claim_memory(reader, errand.kind());
   if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
   std::vector<Contender> contenders;
   const auto add = [&](const pb::GroupModel& message) {
@@ -229,6 +231,19 @@ double half_mass_radius(const Grid& grid, const Particles& members, const Vector
 }
 
 }  // namespace
+
+double particles_in_a_box(const StepReader& reader) {
+  return std::max(kUsualInABox, static_cast<double>(reader.commit().tally().count()) / kMaxBoxes);
+}
+
+Admission::Ticket claim_memory(const StepReader& reader, pb::GroupErrand::Kind kind) {
+  constexpr double kBytesToSearch = 200, kBytesToUnbind = 500;  // For each particle.
+  const auto count = static_cast<double>(reader.commit().tally().count());
+  const double sample = kind == pb::GroupErrand::FIT ? 2 * kSampleToFit : double{kSampleToMeasure};
+  const double bytes = kind == pb::GroupErrand::SEEDS ? std::min(count, particles_in_a_box(reader)) * kBytesToSearch
+                                                      : std::min(count, sample) * kBytesToUnbind;
+  return reader.pool().memory.claim_for_errand(static_cast<uint64_t>(bytes), *reader.asker().cancellation);
+}
 
 pb::GroupModel to_wire(const GroupModel& model) {
   pb::GroupModel message;

@@ -4,6 +4,7 @@
 
 #include "dynamics/groups/group_model.h"
 #include "proto/groups.pb.h"
+#include "query/answers/admission.h"
 #include "query/answers/step_reader.h"
 #include "query/background.h"
 
@@ -11,6 +12,13 @@ namespace driftwell {
 
 // A box may have more than was planned, if many particles lie at one place.
 constexpr uint64_t kMaxParticlesOfAnErrand = 1'500'000;
+
+// A box takes about a tenth of a second and 20 MB. A very large run gets larger ones, so that the plan's sample fits.
+constexpr double kUsualInABox = 120'000, kMaxBoxes = 20'000;
+double particles_in_a_box(const StepReader& reader);
+
+// Waits until this server has memory for such an errand. Its holder must claim no more.
+Admission::Ticket claim_memory(const StepReader& reader, pb::GroupErrand::Kind kind);
 
 pb::GroupModel to_wire(const GroupModel& model);
 pb::GroupModel to_wire(const Contender& contender);

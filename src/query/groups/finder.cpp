@@ -12,9 +12,7 @@ using Errand = pb::GroupErrand;
 using Box = std::array<double, 6>;
 
 constexpr double kThinning = kThinningOfSeeds;
-// A box takes about a tenth of a second and 20 MB. A very large run gets larger ones, so that the plan's sample fits.
-constexpr double kUsualInABox = 120'000, kMostInABox = 600'000;
-constexpr double kMaxBoxes = 20'000;
+constexpr double kMostInABox = 600'000;
 constexpr double kSampledInABox = 32;
 constexpr double kOverlap = 0.05;    // Boxes overlap by about two particles, so that a small clump lies mostly in one.
 constexpr size_t kMaxGroups = 5000;  // Each is compared with each, and a host's errand carries all of its satellites.
@@ -52,7 +50,7 @@ void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& b
 // The thinnest sample comes first.
 std::vector<Errand> plan_search(StepReader& reader) {
   const auto count = static_cast<double>(reader.commit().tally().count());
-  const double in_a_box = std::max(kUsualInABox, count / kMaxBoxes);
+  const double in_a_box = particles_in_a_box(reader);
   if (in_a_box > kMostInABox)
     throw HttpError(413, "a catalogue can be made of at most {:.2g} particles", kMostInABox * kMaxBoxes);
   std::vector<Vector> points;

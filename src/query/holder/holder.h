@@ -5,6 +5,7 @@
 // part is in the answer exactly once.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "query/engine/common.h"
@@ -35,6 +36,8 @@ class Holder {
   };
   using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
 
+  // Throws Error.
+  std::shared_ptr<const ParsedTask> take_task(SharedBytes question);
   void take_share(const net::TreeTask& request, const net::Responder& responder);
   void take_help_request(const net::Request& request, const net::Responder& responder);
   void merge(const ParsedTask& task, std::vector<SharedBytes> answers, const net::Responder& responder);
@@ -79,6 +82,8 @@ class Holder {
   Instant copy_began_{};  // When a copy was last begun, hurried or done with.
   // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
   const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
+  // Of the large tasks that are under way. The last user of a task may be on any thread.
+  const std::shared_ptr<std::atomic<uint64_t>> task_bytes_ = std::make_shared<std::atomic<uint64_t>>(0);
   Lifetime lifetime_;
 };
 
