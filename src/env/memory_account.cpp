@@ -13,6 +13,8 @@ namespace {
 constexpr double kAim = 0.75, kTrimAbove = 0.88;
 // A cache follows the account within 0.2 s. A step that is blocked for about a second gets its server left out.
 constexpr std::chrono::milliseconds kLongestWaitForRoom(400), kLookAgainAfter(10);
+// One errand and one slice that is being sorted take this much within a measurement, however small the server is.
+constexpr uint64_t kLeastHeadroom = 60'000'000;
 constexpr uint64_t kBytesWorthATrim = 32 << 20;
 
 uint64_t part(double share, uint64_t bytes) { return static_cast<uint64_t>(share * static_cast<double>(bytes)); }
@@ -55,6 +57,12 @@ uint64_t MemoryAccount::room_for(MemoryUse use) const {
   return std::max(excess(part(kAim, limit), taken), part(sure_share(use), limit));
 }
 
+bool MemoryAccount::can_afford(uint64_t bytes) const {
+  const uint64_t limit = limit_;
+  const uint64_t spare_slices = excess(claimed(MemoryUse::queries), part(sure_share(MemoryUse::queries), limit));
+  return limit == 0 || excess(all_claimed() + unclaimed_ + bytes, spare_slices) <= part(kTrimAbove, limit);
+}
+
 bool MemoryAccount::must_make_way(MemoryUse use) const {
   uint64_t lasting = 0;  // Once the later uses have made way.
   for (size_t index = 0; index < claimed_.size(); ++index) {
@@ -72,7 +80,7 @@ bool MemoryAccount::measured(uint64_t resident, uint64_t limit) {
   if (resident < part(kAim, limit)) unclaimed_ = std::min<uint64_t>(unclaimed_, excess(resident, now_claimed));
   most_claimed_ = std::max(most_claimed_, now_claimed);
   const bool has_freed_much = most_claimed_ - now_claimed > std::max(kBytesWorthATrim, now_claimed);
-  return has_freed_much || resident > part(kTrimAbove, limit);
+  return has_freed_much || resident > std::min(part(kTrimAbove, limit), excess(limit, kLeastHeadroom));
 }
 
 void MemoryAccount::trimmed(uint64_t resident) {

@@ -48,6 +48,8 @@ class MemoryAccount {
   // What all parts of that use may take together.
   uint64_t room_for(MemoryUse use) const;
   bool has_room(MemoryUse use, uint64_t more_bytes) const { return claimed(use) + more_bytes <= room_for(use); }
+  // Whether so many more bytes leave the process clear of its limit, once the open slices have made way.
+  bool can_afford(uint64_t bytes) const;
   // Whether that use has more than its room, and the claims together are near the limit.
   bool must_make_way(MemoryUse use) const;
 

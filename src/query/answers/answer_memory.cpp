@@ -13,46 +13,55 @@ Admission::Ticket AnswerMemory::claim(const std::string& user, uint64_t bytes, c
   if (cost <= kCostOfATrifle) return nullptr;
   require_room(bytes);
   const Admission::Ticket place = admission_.admit(user, cost, cancellation);
+  Admission::Ticket memory = enter({&cancellation, MemoryUse::answers, bytes});
   require_room(bytes);  // Particles may have come meanwhile.
-  const auto claim = std::make_shared<MemoryAccount::Claim>(account_, MemoryUse::answers);
-  claim->set(bytes);
-  if (cost <= 1) return {this, [place, claim](void*) { claim->set(0); }};
-  const std::lock_guard lock(mutex_);
-  return {this, [this, place, claim, entry = large_answers_.insert(&cancellation)](void*) {
-            claim->set(0);
+  return std::make_shared<std::pair<Admission::Ticket, Admission::Ticket>>(place, std::move(memory));
+}
+
+Admission::Ticket AnswerMemory::claim_for_errand(uint64_t bytes, const Cancellation& cancellation) {
+  return enter({&cancellation, MemoryUse::work, bytes});
+}
+
+Admission::Ticket AnswerMemory::enter(const Entry& wanted) {
+  constexpr auto kLookAgainAfter = 100ms;
+  std::unique_lock lock(mutex_);
+  const auto entry = waiting_.insert(waiting_.end(), wanted);
+  const auto is_own = [&](const Entry& other) { return other.request == wanted.request; };
+  const auto may_enter = [&] {
+    return account_.can_afford(wanted.bytes) ||
+           (running_.empty() ? entry == waiting_.begin() : std::ranges::all_of(running_, is_own));
+  };
+  bool enters = may_enter();
+  for (Duration waited{}; !enters && waited < kAdmissionTime && !wanted.request->cancelled();) {
+    enters = ended_->wait_for(lock, kLookAgainAfter, may_enter);
+    const bool awaits_errand = std::ranges::count(running_, MemoryUse::work, &Entry::use) > 0;
+    if (wanted.use == MemoryUse::answers || !awaits_errand) waited += kLookAgainAfter;
+  }
+  if (!enters) {
+    waiting_.erase(entry);
+    if (wanted.request->cancelled()) throw ClientGone();
+    throw HttpError(429, "other queries have this server's memory; try again shortly, or ask another server");
+  }
+  running_.splice(running_.end(), waiting_, entry);
+  const auto claim = std::make_shared<MemoryAccount::Claim>(account_, wanted.use);
+  claim->set(wanted.bytes);
+  return {this, [this, claim, entry](void*) {
             const std::lock_guard held(mutex_);
-            large_answers_.erase(entry);
+            claim->set(0);
+            running_.erase(entry);
+            ended_->notify_all();
           }};
 }
 
 void AnswerMemory::make_way(const Cancellation& request) const {
   if (!account_.must_make_way(MemoryUse::answers)) return;
-  if (const std::lock_guard lock(mutex_); !large_answers_.contains(&request)) return;
+  const auto is_own_and_large = [&](const Entry& entry) {
+    return entry.request == &request && entry.use == MemoryUse::answers && entry.bytes > part(kSureShareForAnswers);
+  };
+  if (const std::lock_guard lock(mutex_); std::ranges::none_of(running_, is_own_and_large)) return;
   throw HttpError(
       503,
       "a run now needs the memory of this answer; ask for fewer particles or cells, or ask a server that has more");
-}
-
-Admission::Ticket AnswerMemory::claim_for_errand(uint64_t bytes, const Cancellation& cancellation) {
-  constexpr auto kLookAgainAfter = 100ms;
-  std::unique_lock lock(mutex_);
-  const auto turn = waiting_errands_.insert(waiting_errands_.end(), bytes);
-  const auto may_begin = [&] {
-    return turn == waiting_errands_.begin() && (running_errands_ == 0 || account_.has_room(MemoryUse::work, bytes));
-  };
-  bool begins = may_begin();
-  while (!begins && !cancellation.cancelled()) begins = errand_ended_->wait_for(lock, kLookAgainAfter, may_begin);
-  waiting_errands_.erase(turn);
-  if (!begins) throw ClientGone();
-  ++running_errands_;
-  const auto claim = std::make_shared<MemoryAccount::Claim>(account_, MemoryUse::work);
-  claim->set(bytes);
-  return {this, [this, claim](void*) {
-            const std::lock_guard held(mutex_);
-            claim->set(0);
-            --running_errands_;
-            errand_ended_->notify_all();
-          }};
 }
 
 uint64_t AnswerMemory::within_reach(uint64_t bytes) const {

@@ -1,12 +1,12 @@
 // The memory in which a server puts answers together. Queries of every kind claim their peak here before they work.
 //
 // An answer may wait for errands (query/groups/errands.h), and both wait for pieces of work (query/scheduler.h), on any
-// server. Each of the three waits for memory only while another of its own kind has some, so no wait can be a circle.
+// server. No circle of waits can last. Pieces wait for neither of the others, and an errand that has its memory waits
+// only for pieces. One that waits for an answer's memory gives up, and the server that sent it then does it.
 #pragma once
 
 #include <list>
 #include <mutex>
-#include <set>
 
 #include "env/memory_account.h"
 #include "query/answers/admission.h"
@@ -18,7 +18,7 @@ class AnswerMemory {
  public:
   // Answers can always have a part of the server's limit. One that needs more gets it only if the account has room.
   AnswerMemory(Threads& threads, MemoryAccount& account, uint64_t limit_bytes)
-      : account_(account), limit_bytes_(limit_bytes), admission_(threads), errand_ended_(threads.make_condition()) {}
+      : account_(account), limit_bytes_(limit_bytes), admission_(threads), ended_(threads.make_condition()) {}
 
   // Waits for other answers, or throws a 429. Throws a 503 at once if the runs leave too little, and a 413 if even an
   // idle server would have too little.
@@ -28,10 +28,18 @@ class AnswerMemory {
   // Throws a 503 if that request's answer has more than the sure part, and particles have come that need it.
   void make_way(const Cancellation& request) const;
 
-  // Waits for as long as other errands leave no room. Throws only if the request is cancelled.
+  // Waits for as long as other errands leave no room. Throws a 429 if answers leave none for too long.
   Admission::Ticket claim_for_errand(uint64_t bytes, const Cancellation& cancellation);
 
  private:
+  struct Entry {
+    const Cancellation* request = nullptr;
+    MemoryUse use = MemoryUse::answers;
+    uint64_t bytes = 0;
+  };
+
+  // Waits until the server can afford it, or no other request has a claim.
+  Admission::Ticket enter(const Entry& wanted);
   uint64_t part(double share) const { return static_cast<uint64_t>(share * static_cast<double>(limit_bytes_)); }
   void require_room(uint64_t bytes) const;
 
@@ -40,10 +48,9 @@ class AnswerMemory {
   Admission admission_;
 
   mutable std::mutex mutex_;
-  std::multiset<const Cancellation*> large_answers_;
-  const std::unique_ptr<Condition> errand_ended_;
-  std::list<uint64_t> waiting_errands_;  // Their bytes, oldest first.
-  size_t running_errands_ = 0;
+  const std::unique_ptr<Condition> ended_;
+  std::list<Entry> waiting_;  // Oldest first.
+  std::list<Entry> running_;
 };
 
 }  // namespace driftwell
