@@ -87,6 +87,8 @@ Authenticated Authenticator::by_signature(const RequestHead& head) {
   const std::shared_ptr<const PoolView> view = view_();
   const WallTime now = std::chrono::system_clock::now();
   const VerifiedRequest request = verify(head, now);
+  if (!request.server_key.empty() && request.server_key != head.server_key)
+    throw HttpError(401, "the signature is for another server");
   const WallTime passed = std::min(now, date_reached().value_or(now));
   used_signatures_.erase(used_signatures_.begin(), used_signatures_.lower_bound({passed, 0}));
   if (!used_signatures_.emplace(request.expires, request.nonce).second) {

@@ -98,10 +98,13 @@ OrderStamp OrderStamp::fresh() {
           .date = std::chrono::system_clock::now()};
 }
 
+// A command names no server, since it is passed on to the leader, who lets each signature count once.
 HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key, const OrderStamp& stamp) {
-  return {.url = url, .sign = [key, stamp](const std::string& method, const std::string& target, ByteView body) {
+  return {.url = url,
+          .sign = [key, stamp](const std::string& method, const std::string& target, ByteView body,
+                               const std::string& server_key) {
             return sign_request(key, method, target, body, stamp.date.value_or(std::chrono::system_clock::now()),
-                                stamp.order);
+                                stamp.order, target == kCommandPath ? "" : server_key);
           }};
 }
 

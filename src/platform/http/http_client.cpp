@@ -91,7 +91,7 @@ class Transfer {
 
   void prepare(const std::string& method, const ServerUrl& server, const std::string& target, ByteView body) {
     if (config_.sign) {
-      add_header("Authorization: " + config_.sign(method, target, body));
+      sign_ = std::bind_front(config_.sign, method, target, body);
     } else if (!config_.token.empty()) {
       add_header("Authorization: Bearer " + config_.token);
     }
@@ -104,8 +104,8 @@ class Transfer {
     } else if (method != "GET") {
       set(CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
       set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
-      add_header("Content-Type:");  // libcurl would call the body a form.
     }
+    add_header("Content-Type:");  // libcurl would call a body a form. The list is now not empty, so it can grow later.
     set(CURLOPT_HTTPHEADER, headers_.get());
   }
 
@@ -118,7 +118,7 @@ class Transfer {
   }
 
   HttpResponse finish(CURLcode result) {
-    if (sink_error_) std::rethrow_exception(sink_error_);
+    if (callback_error_) std::rethrow_exception(callback_error_);
     if (result == CURLE_SSL_CACERT_BADFILE) throw InputError("DRIFTWELL_CA must name a file that holds a certificate");
     if (result == CURLE_PEER_FAILED_VERIFICATION && boost::contains(std::string_view(error_text_), "subject name")) {
       throw ConnectionError(
@@ -178,11 +178,17 @@ class Transfer {
     const auto* const session = static_cast<SSL*>(tls->internals);
     if (wants_only_chain_) chain_ = as_pem(SSL_get_peer_cert_chain(session));
     if (!lists_hosts(SSL_get0_peer_certificate(session))) return "its certificate lists no hosts";
-    return is_revoked(SSL_get0_verified_chain(session)) ? kRevoked : nullptr;
+    try {
+      if (is_revoked(identify_server(SSL_get0_verified_chain(session)))) return kRevoked;
+    } catch (const DataError&) {
+      // A chain that is not a server's comes from one of the system's authorities, as no lab can make one.
+      return nullptr;
+    }
+    server_key_ = hash_of_key_in(SSL_get0_peer_certificate(session));
+    return nullptr;
   }
 
-  bool is_revoked(const STACK_OF(X509) * chain) const try {
-    const Identity shown = identify_server(chain);
+  bool is_revoked(const Identity& shown) const {
     const auto is_about_this_host = [&](const std::string& line) {
       std::string kind;
       std::string host;
@@ -195,16 +201,20 @@ class Transfer {
     };
     return revoked_.contains("lab " + shown.lab) || revoked_.contains("server " + shown.name) ||
            std::ranges::any_of(revoked_, is_about_this_host);
-  } catch (const DataError&) {
-    // A chain that is not a server's comes from one of the system's authorities, as no lab can make one.
-    return false;
   }
 
   // libcurl calls this after the handshake, and before it sends the request with its credential.
   static int on_connected(void* context, char*, char*, int, int) {
     Transfer& self = *static_cast<Transfer*>(context);
     self.refusal_ = self.objection_to_certificate();
-    return self.refusal_ || self.wants_only_chain_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
+    if (self.refusal_ || self.wants_only_chain_) return CURL_PREREQFUNC_ABORT;
+    try {
+      if (self.sign_) self.add_header("Authorization: " + std::exchange(self.sign_, {})(self.server_key_));
+    } catch (...) {
+      self.callback_error_ = std::current_exception();
+      return CURL_PREREQFUNC_ABORT;
+    }
+    return CURL_PREREQFUNC_OK;
   }
 
   static size_t on_header_line(char* data, size_t, size_t size, void* context) {
@@ -224,7 +234,7 @@ class Transfer {
         self.body_.append(data, size);
       }
     } catch (...) {
-      self.sink_error_ = std::current_exception();
+      self.callback_error_ = std::current_exception();
       return CURL_WRITEFUNC_ERROR;
     }
     self.last_progress_ = SteadyClock::now();
@@ -260,13 +270,15 @@ class Transfer {
   const char* refusal_ = nullptr;
   bool wants_only_chain_ = false;
   std::string chain_;
+  std::string server_key_;
+  std::function<std::string(const std::string& server_key)> sign_;
   bool expects_body_ = true;
   bool has_header_ended_ = false;
   char error_text_[CURL_ERROR_SIZE] = {};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{new_handle(), curl_easy_cleanup};
   Bytes body_;
-  std::exception_ptr sink_error_;
+  std::exception_ptr callback_error_;
   curl_off_t bytes_sent_ = 0;
   SteadyClock::time_point last_progress_ = SteadyClock::now();
   SteadyClock::time_point last_sign_of_life_;

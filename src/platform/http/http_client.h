@@ -48,8 +48,11 @@ struct HttpClientConfig {
   bool checks_host = true;  // If not, any server of the pool may answer, so the request must carry no secret.
   // If set, it is called with the URL of a server whose certificate was refused, and the request is then tried again.
   std::function<void(const std::string& url)> mend_certificate;
-  // If set, it gives each request's Authorization header, in place of the token.
-  std::function<std::string(const std::string& method, const std::string& target, ByteView body)> sign;
+  // If set, it gives each request's Authorization header, in place of the token. It is called once the connection is
+  // open. If a server of a pool has then proved by TLS that it has a key, `server_key` is the hash of that key.
+  std::function<std::string(const std::string& method, const std::string& target, ByteView body,
+                            const std::string& server_key)>
+      sign;
 };
 
 // Methods may be called from several threads, and throw ConnectionError.

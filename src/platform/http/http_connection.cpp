@@ -10,6 +10,7 @@
 
 #include "platform/http/body_pipe.h"
 #include "platform/http/request_target.h"
+#include "platform/trust/certificates.h"
 
 namespace driftwell {
 namespace {
@@ -427,7 +428,8 @@ void HttpConnection::authenticate(Role needed) {
   const auto& header = exchange_->parser.get();
   const RequestHead head{.method = std::string(header.method_string()),
                          .target = std::string(header.target()),
-                         .authorization = std::string(header[http::field::authorization])};
+                         .authorization = std::string(header[http::field::authorization]),
+                         .server_key = tls_ ? hash_of_key_in(SSL_get_certificate(tls_->native_handle())) : ""};
   if (head.authorization.empty()) throw HttpError(401, "send a token, as 'Authorization: Bearer TOKEN'");
   exchange_->sender = services_.config.authenticate(head);
   if (exchange_->sender.refusal) std::rethrow_exception(exchange_->sender.refusal);

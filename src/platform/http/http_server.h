@@ -36,6 +36,7 @@ struct RequestHead {
   std::string method;
   std::string target;         // The path and query string, as they were sent.
   std::string authorization;  // The value of that header. It is not empty.
+  std::string server_key;     // The hash of the key that this server has shown the client. Empty over plain HTTP.
 };
 
 struct Authenticated {

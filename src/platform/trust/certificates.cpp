@@ -214,10 +214,12 @@ Bytes sign_with(EVP_PKEY* signer, ByteView message) {
 
 Bytes fingerprint_of_key(ByteView public_key) { return sha256(public_key).substr(0, kFingerprintBytes); }
 
-Bytes fingerprint(X509* certificate) {
+ByteView key_bytes(const X509* certificate) {
   const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
-  return fingerprint_of_key({reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)});
+  return {reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)};
 }
+
+Bytes fingerprint(X509* certificate) { return fingerprint_of_key(key_bytes(certificate)); }
 
 uint32_t max_servers_of(X509* lab) {
   const std::string quota = subject_field(lab, NID_title);
@@ -321,6 +323,8 @@ std::function<Bytes(ByteView)> make_server_signer(const std::string& key) {
     return public_key + sign_with(signer.get(), message);
   };
 }
+
+std::string hash_of_key_in(const X509* certificate) { return to_hex(sha256(key_bytes(certificate))); }
 
 bool is_signed_by_server(ByteView fingerprint, ByteView message, ByteView signature) {
   constexpr size_t kPublicKeyBytes = 65;

@@ -32,6 +32,8 @@ std::string make_key();
 // A public key is an uncompressed point on P-256, and a signature is ECDSA over SHA-256, in DER.
 Bytes public_half_of_key(const std::string& key);
 Bytes public_key_in_certificate(const std::string& certificate);
+// The SHA-256 of its public key, in hexadecimal.
+std::string hash_of_key_in(const X509* certificate);
 Bytes make_signature(const std::string& key, ByteView message);
 bool is_valid_signature(ByteView public_key, ByteView message, ByteView signature);
 // The cluster configuration has only the fingerprint of a server's key, so a server's signature is its public key

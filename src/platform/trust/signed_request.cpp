@@ -8,6 +8,7 @@ namespace {
 using std::chrono::system_clock;
 
 constexpr std::string_view kScheme = "Signed ";
+constexpr std::string_view kAddressee = " to=";
 
 // `claims` is the header up to the signature. Neither it nor the method can hold a line break.
 std::string text_to_sign(uint64_t pool, std::string_view claims, std::string_view method, std::string_view target) {
@@ -32,11 +33,12 @@ pb::OperatorKey key_of_lab(const pb::Invitation& invitation) {
 }
 
 std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
-                         WallTime now, uint64_t order) {
+                         WallTime now, uint64_t order, std::string_view server_key) {
   const auto nonce = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>();
   std::string claims =
       fmt::format("{}{} {} {} {}", kScheme, key.name(), system_clock::to_time_t(now), nonce, to_hex(sha256(body)));
   if (order != 0) claims += fmt::format(" {}", order);
+  if (!server_key.empty()) claims += fmt::format("{}{}", kAddressee, server_key);
   const std::string text = text_to_sign(pool_id(key.pool_certificate()), claims, method, target);
   return claims + " " + to_hex(make_signature(key.key(), text));
 }
@@ -70,6 +72,8 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
     const Bytes hash = sha256(fmt::format("{} {} {}", request.signer, order, request.body_hash));
     request.order = ByteReader(hash).get<uint64_t>() | 1U;
   }
+  if (const size_t at = claims.find(kAddressee, kScheme.size()); at != std::string_view::npos)
+    std::istringstream(std::string(claims.substr(at + kAddressee.size()))) >> request.server_key;
 
   Bytes public_key = access.pool_public_key();
   if (request.signer.starts_with(kLabSigner)) {

@@ -1,5 +1,6 @@
 // An operator signs each HTTP request, so that no secret reaches a server. The signature covers the pool, the time, the
-// method, the target and the body, so whoever sees it can at most repeat that one request for a few minutes.
+// method, the target and the body, so whoever sees it can at most repeat that one request for a few minutes. If
+// it names a server's key too, no other server accepts it.
 // docs/internals/trust.md specifies the header.
 #pragma once
 
@@ -20,7 +21,8 @@ constexpr auto kSignatureLifetime = std::chrono::minutes(5);
 
 // The value of the request's Authorization header. All attempts at one command have the same random `order`.
 std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
-                         WallTime now = std::chrono::system_clock::now(), uint64_t order = 0);
+                         WallTime now = std::chrono::system_clock::now(), uint64_t order = 0,
+                         std::string_view server_key = {});
 
 bool is_signed(std::string_view authorization);
 
@@ -35,6 +37,7 @@ struct VerifiedRequest {
   std::time_t signed_at = 0;
   WallTime expires;
   std::string body_hash;
+  std::string server_key;  // The hash of the HTTPS key of the server for which it is meant. Empty if it is for any.
 
   bool covers(ByteView body) const { return to_hex(sha256(body)) == body_hash; }
   bool is_recent(WallTime now) const;
