@@ -12,14 +12,26 @@ Admission::Ticket AnswerMemory::claim(const std::string& user, uint64_t bytes, c
   const double cost = static_cast<double>(bytes) / (kSureShareForAnswers * static_cast<double>(limit_bytes_));
   if (cost <= kCostOfATrifle) return nullptr;
   require_room(bytes);
-  const Admission::Ticket place = admission_.admit(user, cost, cancellation);
-  Admission::Ticket memory = enter({&cancellation, MemoryUse::answers, bytes});
+  Admission::Ticket memory = enter({user, &cancellation, MemoryUse::answers, bytes});
   require_room(bytes);  // Particles may have come meanwhile.
-  return std::make_shared<std::pair<Admission::Ticket, Admission::Ticket>>(place, std::move(memory));
+  return memory;
 }
 
 Admission::Ticket AnswerMemory::claim_for_errand(uint64_t bytes, const Cancellation& cancellation) {
-  return enter({&cancellation, MemoryUse::work, bytes});
+  return enter({"", &cancellation, MemoryUse::work, bytes});
+}
+
+// Beside its largest answer, a user gets no more than its share of the sure part, and must leave the rest to others.
+bool AnswerMemory::fits_beside_others(const Entry& wanted) const {
+  uint64_t all = wanted.bytes, largest = wanted.bytes;
+  for (const Entry& other : running_) {
+    if (other.user != wanted.user) continue;
+    all += other.bytes;
+    largest = std::max(largest, other.bytes);
+  }
+  const uint64_t share = part(kMaxShareOfUser * kSureShareForAnswers);
+  const uint64_t for_others = all == wanted.bytes ? 0 : part(kSureShareForAnswers) - share;
+  return (wanted.use == MemoryUse::work || all - largest <= share) && account_.can_afford(wanted.bytes + for_others);
 }
 
 Admission::Ticket AnswerMemory::enter(const Entry& wanted) {
@@ -28,7 +40,7 @@ Admission::Ticket AnswerMemory::enter(const Entry& wanted) {
   const auto entry = waiting_.insert(waiting_.end(), wanted);
   const auto is_own = [&](const Entry& other) { return other.request == wanted.request; };
   const auto may_enter = [&] {
-    return account_.can_afford(wanted.bytes) ||
+    return fits_beside_others(wanted) ||
            (running_.empty() ? entry == waiting_.begin() : std::ranges::all_of(running_, is_own));
   };
   bool enters = may_enter();

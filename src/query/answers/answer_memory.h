@@ -18,7 +18,7 @@ class AnswerMemory {
  public:
   // Answers can always have a part of the server's limit. One that needs more gets it only if the account has room.
   AnswerMemory(Threads& threads, MemoryAccount& account, uint64_t limit_bytes)
-      : account_(account), limit_bytes_(limit_bytes), admission_(threads), ended_(threads.make_condition()) {}
+      : account_(account), limit_bytes_(limit_bytes), ended_(threads.make_condition()) {}
 
   // Waits for other answers, or throws a 429. Throws a 503 at once if the runs leave too little, and a 413 if even an
   // idle server would have too little.
@@ -33,11 +33,13 @@ class AnswerMemory {
 
  private:
   struct Entry {
+    std::string user;  // Empty for an errand.
     const Cancellation* request = nullptr;
     MemoryUse use = MemoryUse::answers;
     uint64_t bytes = 0;
   };
 
+  bool fits_beside_others(const Entry& wanted) const;
   // Waits until the server can afford it, or no other request has a claim.
   Admission::Ticket enter(const Entry& wanted);
   uint64_t part(double share) const { return static_cast<uint64_t>(share * static_cast<double>(limit_bytes_)); }
@@ -45,7 +47,6 @@ class AnswerMemory {
 
   MemoryAccount& account_;
   const uint64_t limit_bytes_;
-  Admission admission_;
 
   mutable std::mutex mutex_;
   const std::unique_ptr<Condition> ended_;
