@@ -241,6 +241,8 @@ class Servers:
             silence_s = POTENTIALS_SILENCE_S
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
         hung, untrusted = set(), set()
+        # One hung server's silence may outlast the patience, and says nothing about the others.
+        fewest_attempts = 1 if once or server else min(SERVERS_BEFORE_A_PAUSE, len(self._urls))
         while True:
             url, asked_pause_s = server or self.url, 0
             self._thread.receiving_s = 0
@@ -274,13 +276,14 @@ class Servers:
                     self._note_hang(url, hung)
             failures += 1
             deadline += 0 if once else self._thread.receiving_s  # Patience is for the time without progress.
-            if time.monotonic() >= deadline:
+            self._move_on(url)
+            if time.monotonic() >= deadline and failures >= fewest_attempts:
                 url, why = last_refusal or (url, why)
                 if not self._has_answered:
                     raise Unavailable(f"cannot reach {url} in {self.patience_s} s: {why}")
                 raise Unavailable(f"no answer in {self.patience_s} s and {failures} attempts; at {url}: {why}")
-            self._move_on(url)
-            if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:
+            is_pause_due = asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0
+            if is_pause_due and time.monotonic() < deadline:
                 time.sleep(max(asked_pause_s, pause_s) * random.uniform(1, 1.5))
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 

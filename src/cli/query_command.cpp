@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "api/client.h"
+#include "base/byte_order_mark.h"
 #include "cli/commands.h"
 #include "cli/pool_source.h"
 #include "cli/run_choice.h"
@@ -26,6 +27,11 @@ const std::set<std::string> kAboutTheRun{"status",    "history", "steps",       
 const std::set<std::string> kAboutAStep{
     "particles", "sums",        "profile", "histogram", "projection",     "centres", "pin",       "unpin",
     "replay",    "force-check", "bound",   "nearest",   "rotation-curve", "field",   "expansion", "groups"};
+
+// A name with any other ending promises no format, and gets the query's usual one.
+const std::set<std::string> kForeignFormats{".csv",     ".tsv", ".ecsv", ".xls",  ".xlsx", ".xml",   ".yaml",
+                                            ".parquet", ".pkl", ".mat",  ".fits", ".vtk",  ".tipsy", ".jpg",
+                                            ".jpeg",    ".gif", ".tif",  ".tiff", ".svg",  ".pdf",   ".gz"};
 
 // It is longer than the 10 s for which a crowded server may let a new connection wait.
 constexpr std::chrono::seconds kSignOfLife(12);
@@ -52,6 +58,10 @@ struct Settled {
   std::string order;   // The number of the order to delete.
 };
 
+std::string extension_of(const QueryOptions& options) {
+  return CLI::detail::to_lower(options.out.extension().string());
+}
+
 StringMap parameters_of(const QueryOptions& options) {
   StringMap parameters;
   for (const std::string& parameter : options.parameters) {
@@ -67,12 +77,13 @@ StringMap parameters_of(const QueryOptions& options) {
 
 std::string route_of(const QueryOptions& options) {
   StringMap parameters = parameters_of(options);
-  const std::string extension = options.out.extension();
+  const std::string extension = extension_of(options);
   if (std::set<std::string>{".hdf5", ".npz", ".npy", ".png"}.contains(extension)) {
     parameters.emplace("format", extension.substr(1));
   }
   const bool binary_by_default = options.kind == "particles" || options.kind == "projection";
-  if (binary_by_default && (options.out.empty() || extension == ".json")) parameters.emplace("format", "json");
+  if (binary_by_default && (options.out.empty() || extension == ".json" || extension == ".txt"))
+    parameters.emplace("format", "json");
   const std::string folder = kAboutAStep.contains(options.kind) ? "/steps/" + options.step + "/" : "/";
   return http_target(folder + (options.kind == "unpin" ? "pin" : options.kind), parameters);
 }
@@ -163,7 +174,7 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
   }
   const std::string id = parameters.extract("id").mapped(), path = all + "/" + url_escape(id);
   if (options.kind != "series") return delete_series(client, settled, path, write);
-  if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
+  if (extension_of(options) == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
     HttpResponse response = settled.run.request(client, "GET", http_target(path, parameters), {}, write);
     const bool is_computing =
@@ -171,7 +182,7 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
     if (is_computing ? options.no_wait : response.headers["driftwell-series"] == "blocked") {
       throw Error("{}. Its ID is {}", Json::parse(response.body).value("error", ""), id);
     }
-    if (response.status == 200 && options.out.extension() == ".png" && response.content_type != "image/png") {
+    if (response.status == 200 && extension_of(options) == ".png" && response.content_type != "image/png") {
       throw InputError("the series {} has no pictures, so --out must end in .json or .npz", id);
     }
     refusals = is_computing ? 0 : refusals + 1;
@@ -184,7 +195,8 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
 }
 
 // A server takes the numbers three at a time, whatever their lines.
-void check_columns_of_points(const fs::path& file, std::string text) {
+void check_columns_of_points(const fs::path& file, std::string_view contents) {
+  std::string text(without_byte_order_mark(contents));
   std::ranges::replace_if(
       text, [](char c) { return c == ',' || c == '[' || c == ']'; }, ' ');
   std::istringstream lines(text);
@@ -204,9 +216,9 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.list_file.empty()) ids << std::ifstream(options.list_file).rdbuf();
   // A server takes an empty list for none, and would select every particle.
-  if (!options.list_file.empty() && ids.view().empty())
+  if (!options.list_file.empty() && without_byte_order_mark(ids.view()).empty())
     throw InputError("{} lists nothing", options.list_file.string());
-  if (options.kind == "field") check_columns_of_points(options.list_file, ids.str());
+  if (options.kind == "field") check_columns_of_points(options.list_file, ids.view());
   Settled settled{.run = RunRoutes(options.run)};
   const bool post = options.kind == "pin" || options.kind == "replay" || !options.list_file.empty();
   const char* const method = post ? "POST" : "GET";
@@ -249,7 +261,9 @@ void query(const QueryOptions& options) {
   if (options.kind != "series" && (!options.steps.empty() || !options.follow.empty() || options.no_wait)) {
     throw InputError("--steps, --follow and --no-wait are for a series, as in `query series {}`", options.kind);
   }
-  const std::string extension = options.out.extension();
+  const std::string extension = extension_of(options);
+  if (kForeignFormats.contains(extension))
+    throw InputError("no answer is written as {}: --out takes .hdf5, .npz, .npy, .png or .json", extension);
   if (options.kind == "series" && (extension == ".hdf5" || extension == ".npy" ||
                                    (extension == ".png" && !series_parameters(options).contains("step")))) {
     throw InputError("a series is written as .npz or .json; one of its pictures is fetched with id=ID step=S");

@@ -32,6 +32,28 @@ def test_a_series_of_no_ids_is_refused(tmp_path):
     assert done.returncode == 2 and "lists nothing" in done.stderr
 
 
+def test_a_file_has_the_format_that_its_name_promises(start_pool, tmp_path):
+    pool = start_pool("--ic", "plummer:n=100", "--steps", 0, "--stay")
+    pool.wait_for_step(0)
+    for name, beginning in (("a.h5", b"\x89HDF"), ("a.part", b"\x89HDF"), ("a.NPZ", b"PK"), ("a.txt", b"{")):
+        driftwell("query", "--from", pool.dir, "particles", "--out", tmp_path / name)
+        assert (tmp_path / name).read_bytes().startswith(beginning), name
+    done = driftwell("query", "--from", pool.dir, "particles", "--out", tmp_path / "a.csv", check=False)
+    assert done.returncode == 2 and ".csv" in done.stderr and not (tmp_path / "a.csv").exists()
+
+
+def test_a_list_may_begin_with_a_byte_order_mark(start_pool, tmp_path):
+    pool = start_pool("--ic", "plummer:n=100", "--steps", 0, "--stay")
+    pool.wait_for_step(0)
+    ids = json.loads(driftwell("query", "--from", pool.dir, "particles").stdout)["ids"][:2]
+    for kind, text in (("sums", "\r\n".join(map(str, ids))), ("field", "[[1, 2, 3],\n[4, 5, 6]]")):
+        answers = set()
+        for encoding in ("utf-8", "utf-8-sig"):
+            (tmp_path / "list").write_text(text, encoding)
+            answers.add(driftwell("query", "--from", pool.dir, kind, "--ids", tmp_path / "list").stdout)
+        assert len(answers) == 1
+
+
 @pytest.mark.parametrize("words", [("sums", "--step", 5), ("series", "sums"), ("series", "id=1")])
 def test_a_query_that_waits_stays_with_its_run(words):
     asked = []

@@ -63,6 +63,13 @@ def test_it_gives_up_with_the_reason():
         run.record()
 
 
+def test_a_hung_server_does_not_use_up_the_patience_for_a_healthy_one(monkeypatch):
+    monkeypatch.setattr(servers, "FIRST_SILENCE_S", 3)
+    with socket.create_server(("127.0.0.1", 0)) as hung, stand_in(lambda _: json_answer({"servers": []})) as healthy:
+        urls = [f"http://127.0.0.1:{hung.getsockname()[1]}", healthy]
+        assert driftwell.connect(urls, "token", patience_s=2).status()["servers"] == []
+
+
 def test_a_dead_server_does_not_hide_the_reason_that_another_gave(monkeypatch):
     def attempt(_self, _file, _method, url, *_):
         if url.startswith("http://waiting"):

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/byte_order_mark.h"
 #include "dynamics/galaxy_ids.h"
 #include "query/answers/frames.h"
 #include "world/particles.h"
@@ -32,6 +33,7 @@ bool is_separator(char c) {
 
 template <class Visit>
 void for_words(std::string_view body, const Visit& visit) {
+  body = without_byte_order_mark(body);
   for (const auto* word = std::find_if_not(body.begin(), body.end(), is_separator); word != body.end();) {
     const auto* word_end = std::find_if(word, body.end(), is_separator);
     visit(std::string_view(word, word_end));
