@@ -6,10 +6,12 @@ import subprocess
 
 import pytest
 
+from support import program
 from support.consortium import Consortium
 from support.program import BINARY, FAULTY_BINARY, evolve_digests, json_lines, wait_until
 from support.runs import Runs
-from support.stored_steps import alerts_of_faults, get_json, status_of
+from support.snapshot_copies import OLD, needs_0_6
+from support.stored_steps import alerts_of_faults, get_json, status_of, wait_for_step
 
 IC = "merger:n=20000,seed=11"
 
@@ -74,6 +76,22 @@ def test_an_honest_pool_passes(flags, start_pool):
     checks = json_lines(runs.operate("watch-forces", "--interval", 0.3, "--checks", 8, "--json").stdout)
     assert checks and all(check["failed"] == [] and check["passed"] > 0 for check in checks)
     assert alerts_of_faults(runs.get(None, "status")) == []
+
+
+@needs_0_6
+def test_servers_of_release_0_6_pass_with_hole_substeps(tmp_path, monkeypatch):
+    monkeypatch.setattr(program, "BINARY", OLD)
+    with Consortium(tmp_path, "abc") as labs:
+        for name in "abc":
+            founding = ["--found"] if name == "a" else []
+            labs.launch(name, [OLD, "server", *labs.flags(name, labs.invite(name)), *founding], name)
+        labs.wait_for_members(*"abc")
+        labs.operate("submit", "--ic", "galaxy:n=5000,softening=0.1,black_hole_mass=0.5", "--hole-substeps", 6,
+                     "--name", "holes", "--steps", 5, "--keep-every", 1)
+        wait_for_step(labs, 5, "holes")
+        monkeypatch.setattr(program, "BINARY", BINARY)
+        (check,) = json_lines(labs.operate("watch-forces", "--checks", 1, "--json").stdout)
+        assert check["failed"] == [] and check["passed"] > 0
 
 
 def test_a_wrong_step_that_names_no_lab_gets_an_alert_until_a_check_succeeds(tmp_path):

@@ -254,15 +254,16 @@ Bytes RemoteStep::settle(const pb::SliceQuestion& question, const Answers& answe
   pb::SliceQuestion request = question;
   request.set_wants_copy(true);
   std::map<ServerId, std::vector<Bytes>> bodies;
-  for (const auto& entry : answers) {
-    if (!liars_.contains(entry.first)) bodies[entry.first] = {request.SerializeAsString()};
+  // A holder of an older release may not know the question, but can still give its copy.
+  for (const ServerId holder : slices_.at(question.slice()).holders) {
+    if (!liars_.contains(holder)) bodies[holder] = {request.SerializeAsString()};
   }
   std::set<Bytes> results;
   for (const auto& [holder, copy] : servers_.ask(kSliceQuestionPath, bodies, kTimeForSlices)) {
     if (copy.empty()) continue;
     const std::optional<Bytes> result = answer_from_copy(question, copy.at(0));
     if (result) results.insert(*result);
-    if (result != answers.at(holder)) liars_.insert(holder);
+    if (answers.contains(holder) && result != answers.at(holder)) liars_.insert(holder);
   }
   if (results.size() == 1) return *results.begin();
 
