@@ -88,7 +88,7 @@ constexpr uint32_t kFirstVersionThatSeesCores = 11;
 
 // Adds to each particle's term of the potential energy, and returns the greatest sharpness of the external field.
 double add_external_terms(const Physics& physics, const Particles& particles, size_t begin, size_t end,
-                          std::span<double> potential_terms) {
+                          const Diagnostics::Velocities& before, std::span<double> potential_terms) {
   static_assert(Diagnostics::kBlockParticles <= ExternalField::kMaxParticles);
   const ExternalField field(physics, particles, begin, end);
   const ForceUnits units = force_units(physics);
@@ -98,12 +98,26 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
   for (size_t i = 0; i < end - begin; ++i)
     potential_terms[i] += particles.mass[begin + i] * energy_weight * field.potential[i];
   double sharpest = 0;
+  // The lower of the two, since the other may come from a kick that was far too strong.
+  const auto squared_speed = [&](size_t i) {
+    double earlier = 0, later = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double from = physics.grid.velocity(before[axis][i]);
+      const double to = physics.grid.velocity(particles.velocity[axis][begin + i]);
+      earlier += from * from;
+      later += to * to;
+    }
+    return std::min(earlier, later);
+  };
   const auto judge = [&](const ExternalField& part, double core) {
     for (size_t i = 0; i < end - begin; ++i) {
       const auto squared = [i](const auto& v) { return v[0][i] * v[0][i] + v[1][i] * v[1][i] + v[2][i] * v[2][i]; };
       const double least = std::min(core, physics.softening[particles.type[begin + i]]);
+      double radius_squared = squared(part.position);
+      if (std::isfinite(core) && squared(part.acceleration) > 0)
+        radius_squared = std::max(radius_squared, squared_speed(i) * squared_speed(i) / squared(part.acceleration));
       const double length_squared =
-          std::max(least * least, kExternalLengthOverRadius * kExternalLengthOverRadius * squared(part.position));
+          std::max(least * least, kExternalLengthOverRadius * kExternalLengthOverRadius * radius_squared);
       if (length_squared > 0) sharpest = std::max(sharpest, squared(part.acceleration) / length_squared);
     }
   };
@@ -160,7 +174,7 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
   measured.sharpest_ = chosen_simd_target() == HWY_AVX2 ? vectorized([&] { return set_terms(ByHalves()); })
                                                         : vectorized([&] { return set_terms(Directly()); });
   if (!physics.external.empty()) {
-    const double external_sharpest = add_external_terms(physics, particles, begin, end, terms[kPotential]);
+    const double external_sharpest = add_external_terms(physics, particles, begin, end, before, terms[kPotential]);
     measured.sharpest_ = std::max(measured.sharpest_, external_sharpest);
   }
   for (int k = 0; k < kQuantities; ++k) {

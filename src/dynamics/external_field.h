@@ -23,6 +23,8 @@ ExternalForce external_force(const Physics& physics, const Vector& position);
 ExternalForce external_force(const Physics& physics, const Particles& particles, size_t index);
 
 // The potentials are not softened. One whose own core is smaller than a particle's softening is judged by that core.
+// Its distance then counts as no less than v^2 / a, the radius to which it bends the particle's path. That is the same
+// on a circular orbit, and far more for a particle that flies past a small mass.
 double core_of(const ExternalPotential& term);
 Physics with_only(Physics physics, const ExternalPotential& term);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "dynamics/diagnostics.h"
 #include "dynamics/external_field.h"
@@ -53,15 +54,19 @@ double deepest_plunge(const Physics& physics, const ExtendedBody& body) {
   return radius;
 }
 
-double least_step_between(const Physics& physics, double innermost, double outermost, double least_length) {
+// `squared_speed_at` is that of the particles at a place, and is given for a sharp core (see `core_of`).
+double least_step_between(const Physics& physics, double innermost, double outermost, double least_length,
+                          const std::function<double(const Vector&)>& squared_speed_at = nullptr) {
   double step = INFINITY;
   innermost = std::max(innermost, kInnermost * outermost);
   for (double radius = outermost; radius > kRadialStep * innermost; radius *= kRadialStep) {
-    const double smooth = std::max(least_length, kExternalLengthOverRadius * radius);
     for (int axis = 0; axis < 3; ++axis) {
       Vector place{};
       place[axis] = radius;
-      step = std::min(step, advised_time_step(smooth, length(external_force(physics, place).acceleration)));
+      const double pull = length(external_force(physics, place).acceleration);
+      const double of_path = squared_speed_at && pull > 0 ? squared_speed_at(place) / pull : 0;
+      const double smooth = std::max(least_length, kExternalLengthOverRadius * std::max(radius, of_path));
+      step = std::min(step, advised_time_step(smooth, pull));
     }
   }
   return step;
@@ -76,11 +81,17 @@ double external_time_step(const Physics& physics, const ExtendedBody& body) {
   const double outermost = length(body.centre) + body.radius, innermost = closest_approach(physics, body) - body.radius;
   const double reached = std::max(innermost, deepest_plunge(physics, body));
   double step = least_step_between(physics, reached, outermost, softening);
+  const Vector start = length(body.centre) > body.half_mass_radius ? body.centre : Vector{body.half_mass_radius, 0, 0};
+  const double energy = length(body.motion) * length(body.motion) / 2 + external_force(physics, start).potential;
+  const auto squared_speed_at = [&](const Vector& place) {
+    return 2 * (energy - external_force(physics, place).potential);
+  };
   Physics smooth = physics;
   smooth.external = {};
   for (const ExternalPotential& term : physics.external.terms()) {
     if (core_of(term) < softening) {
-      step = std::min(step, least_step_between(with_only(physics, term), reached, outermost, core_of(term)));
+      step = std::min(
+          step, least_step_between(with_only(physics, term), reached, outermost, core_of(term), squared_speed_at));
     } else {
       smooth.external.add(term);
     }

@@ -57,6 +57,18 @@ def test_a_small_point_mass_that_no_particle_nears_leaves_the_default_step(evolv
     assert with_hole == pytest.approx(alone, rel=0.1)
 
 
+def test_particles_that_fly_past_a_small_point_mass_do_not_pause_the_run(evolve):
+    result = evolve("plummer:n=20000", 30, "--external", "plummer:mass=1e-3,scale=1e-6")
+    assert result.lines[1]["time"] < 1.5 * least_advised(result)
+    assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=1e-4)
+
+
+def test_a_small_point_mass_hardly_shortens_the_default_step_of_a_radial_orbit(evolve):
+    satellite = "galaxy:n=500,softening=0.3,halo_mass=1,halo_scale=8,disc_mass=0,bulge_mass=0,x=30"
+    alone = evolve(satellite, 1, *HOST).lines[1]["time"]
+    assert evolve(satellite, 1, *HOST, "--external", "plummer:mass=4e-4,scale=1e-6").lines[1]["time"] > alone / 2
+
+
 def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve):
     own = evolve(DWARF, 1).lines[1]["time"]
     assert evolve(DWARF + ",x=300,vy=120", 1, *HOST).lines[1]["time"] == own
