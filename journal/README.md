@@ -225,8 +225,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [A replacement goes ahead after snapshots have been skipped (open)](bug-replacement-ignores-skipped-snapshots.md)
-- [`groups` can split a lone disc of few particles (open)](bug-groups-split-a-lone-disc.md)
-- [`bound` can give a diffuse host the centre of a compact passer (open)](bug-bound-takes-a-passers-centre.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)

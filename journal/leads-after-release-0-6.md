@@ -25,12 +25,8 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 **Seen once by testers of the later fixes**
 
-- In a half-upgraded pool with hole substeps, `watch-forces` said that honest holders of 0.6 give no sound copy.
-- Python's `connect` with a hung and a healthy URL and `patience_s=10` gave up without trying the healthy one.
-- Beside a tiny external point mass, a radial orbit gets a default step 1,600 times under the first advised one. `plummer:n=20000 --external plummer:mass=1e-3,scale=1e-6` pauses at step 9, where 0.6 ran soundly.
 - A pool of 54 servers on three cores broke four rules of availability, perhaps by overload. A server under `ulimit -v` ended epoch after epoch.
 - `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB.
-- `query particles --out x.csv` writes HDF5, and a file of IDs with a byte-order mark is refused.
 
 **Tests**
 

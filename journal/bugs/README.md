@@ -373,6 +373,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 ## Queries
 
 - [A barred server computed answers, and its rows outlasted its bar](barred-server-computes-answers.md)
+- [`bound` gave a diffuse host the centre of a compact passer](bound-took-a-passers-centre.md)
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
@@ -390,6 +391,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [`groups` listed patches of cold discs](groups-listed-patches-of-discs.md)
 - [`groups` missed most of the stars about close black holes](groups-missed-close-black-holes.md)
+- [`groups` split a lone disc, or left much of it out](groups-split-a-lone-disc.md)
 - [`groups` cut a galaxy in two, or gave it to its partner](groups-split-or-lost-a-galaxy.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
@@ -474,6 +476,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Python's download gave up when one server died](python-download-needs-one-server.md)
 - [`field` dropped the units of its points](python-dropped-the-units-of-points.md)
 - [A redirection dropped the IDs of a query](python-followed-a-redirection.md)
+- [Python gave up at one hung server, without asking a healthy one](python-gave-up-at-one-hung-server.md)
 - [Python did not survive a server's death late in a long download](python-gave-up-late-in-a-download.md)
 - [Python raised `StepGone` for a step that was being restored](python-gave-up-on-a-restored-step.md)
 - [Python's `submit` hid the warning about a marked file](python-hid-the-notes-about-an-input.md)
@@ -491,6 +494,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`download` waited out its patience for each snapshot on a dead server](python-waited-for-each-snapshot.md)
 - [`query` took a cut header for a whole, empty answer](query-took-a-cut-header.md)
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
+- [`query` wrote HDF5 into a `.csv`, and refused a list with a byte-order mark](query-wrote-hdf5-into-a-csv.md)
 - [Series of pictures, links and the page's chart gave wrong figures](rows-and-links-said-less-than-the-truth.md)
 - [A series of no IDs was about all particles](series-of-no-ids.md)
 - [A slow export lost its step](slow-export-lost-its-step.md)
@@ -579,6 +583,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
 - [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
+- [A particle that flew past a tiny external point mass paused a sound run](fly-by-of-a-point-mass-paused-the-run.md)
 - [`force-check` blamed sound forces in the step before a branch](force-check-before-a-branch.md)
 - [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
 - [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
@@ -612,6 +617,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One command of a newer program left a pool dead after its upgrade](new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](no-test-of-an-upgrade.md)
 - [The upgrade from version 0.1 dropped kept steps](upgrade-drops-kept-steps.md)
+- [With hole substeps, `watch-forces` said that honest servers of 0.6 give no sound copy](watch-forces-failed-on-holders-of-0-6.md)
 
 ## etcd
 

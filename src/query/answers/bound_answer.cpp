@@ -6,6 +6,7 @@
 #include <numeric>
 #include <unordered_set>
 
+#include "dynamics/groups/passers.h"
 #include "dynamics/unbinding.h"
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
@@ -53,9 +54,12 @@ Particles without_members(const Particles& sample, const System& system) {
   return rest;
 }
 
+RoundRunner runner_of(StepReader& reader) {
+  return [&reader](size_t particles, const auto& round) { reader.compute(kItemsInForce * particles, round); };
+}
+
 System unbind(StepReader& reader, const Particles& sample, const std::optional<Vector>& anchor) {
-  const auto run = [&](size_t particles, const auto& round) { reader.compute(kItemsInForce * particles, round); };
-  return {unbind(reader.physics(), sample, anchor, run), sample.size()};
+  return {unbind(reader.physics(), sample, anchor, runner_of(reader)), sample.size()};
 }
 
 // For each particle, the half-width of the cube about the centre that just holds it. They are sorted.
@@ -159,7 +163,8 @@ class BoundSearch {
     if (intruder.members.empty() || !is_near_centre(best, intruder.centre)) return best;
     System again = unbind(reader_, without_members(sample_.particles, intruder), std::nullopt);
     again.sample_count = sample_.particles.size();
-    return is_precise(again) && again.mass > best.mass ? again : best;
+    if (is_precise(again) && again.mass > best.mass) best = std::move(again);
+    return {with_own_nucleus(reader_.physics(), best, intruder, runner_of(reader_)), best.sample_count};
   }
 
   // Of a system that was found in the sample of the whole selection.

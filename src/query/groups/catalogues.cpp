@@ -27,6 +27,7 @@ constexpr double kStrippedBelow = 0.95;     // Of its ancestor's mass.
 constexpr double kRegrownDeeperBy = 1.3;    // A stripped satellite is far from spherical.
 constexpr double kDriftThatMatters = 0.03;  // Of a group's top speed.
 constexpr int kMaxRegrowths = 3;
+constexpr int kMaxCorrections = 3;
 constexpr double kLeastOfANucleus = 0.02;  // Of its galaxy's first mass. A clump of debris has less.
 constexpr int kVotesOfAMerger = 3;         // Of a group's 48 tracers.
 
@@ -182,8 +183,7 @@ std::vector<pb::GroupFindings> measure_contenders(StepReader& reader, Catalogue&
   return findings;
 }
 
-Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
-  const std::vector<FoundModel> models = find_models(reader);
+Catalogue catalogue_from(StepReader& reader, std::span<const FoundModel> models, const SharedCatalogue& reference) {
   const std::vector<Descent> descents =
       reference ? trace_descents(reader, models, *reference) : std::vector<Descent>(models.size());
   Catalogue catalogue{reference ? reference->reference_step : reader.step()};
@@ -206,6 +206,28 @@ Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
                            [](const Catalogue::Group& group) { return group.measured.mass; });
   for (size_t rank = 1; !reference && rank <= catalogue.groups.size(); ++rank) catalogue.groups[rank - 1].id = rank;
   return catalogue;
+}
+
+// For each contender. One with ancestors keeps its own centre, since the deepest that it holds may be its partner's.
+std::vector<std::optional<Body>> nuclei_of(const Catalogue& catalogue) {
+  std::vector<std::optional<Body>> nuclei(catalogue.contenders.size());
+  for (const Catalogue::Group& group : catalogue.groups) {
+    const Contender& contender = catalogue.contenders[group.contender];
+    const GroupModel& frame = contender.ancestors.empty() ? group.measured : contender.model;
+    nuclei[group.contender] = Body{frame.centre, frame.velocity};
+  }
+  return nuclei;
+}
+
+// Patches of a disc show what they are only when they are measured, and by then they have cut down its model.
+Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
+  std::optional<std::vector<FoundModel>> models = find_models(reader);
+  for (int corrections = 0;; ++corrections) {
+    Catalogue catalogue = catalogue_from(reader, *models, reference);
+    if (corrections == kMaxCorrections) return catalogue;
+    models = correct_models(reader, *models, nuclei_of(catalogue));
+    if (!models) return catalogue;
+  }
 }
 
 [[noreturn]] void refuse_large_set() {

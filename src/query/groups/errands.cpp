@@ -90,15 +90,18 @@ pb::Selection near_in_phase_space(const Vector& centre, double radius, const Vec
   return selection;
 }
 
-// By its energy, a patch of a cold disc or cloud holds itself together. But there is about as much in phase space all
-// along its orbit, or right beside it. A group may stand out by its count, as the stars about a black hole do, or by
-// its mass, as a coarse satellite in a finely sampled host does. `around` is a sample that tells how noisy that mass
-// is.
-bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals, Contrast least,
-                std::span<const Body> around = {}) {
-  const GroupModel* host = host_around(rivals, model);
-  if (!host) return true;
-  const Windows windows = windows_to_compare(*host, model);
+// What lies in each of some windows.
+struct Contents {
+  std::vector<double> counts, masses;
+  double effective = 0;  // The first mass has the shot noise of so many particles.
+
+  bool shows(const Contrast& least) const {
+    return least.is_met(counts, counts.front()) ||
+           (effective > least.noise * least.noise && least.is_met(masses, effective));
+  }
+};
+
+Contents contents_of(StepReader& reader, const Windows& windows, std::span<const Body> around) {
   std::vector<pb::Selection> places;
   for (const Body& middle : windows.middles)
     places.push_back(near_in_phase_space(middle.position, windows.radius, middle.velocity, windows.speed));
@@ -106,16 +109,37 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
   pb::Binning counting;
   counting.set_count(true);
   counting.set_mass_words(2);
-  std::vector<double> counts, masses;
+  Contents contents;
   for (Sums& sums : reader.bin_each(places, std::vector(places.size(), counting))) {
     const Cells place(counting, reader.physics().grid, std::move(sums));
-    counts.push_back(static_cast<double>(place.count(0)));
-    masses.push_back(place.mass(0));
+    contents.counts.push_back(static_cast<double>(place.count(0)));
+    contents.masses.push_back(place.mass(0));
   }
-  if (least.is_met(counts, counts.front())) return true;
-  const double effective =
-      around.empty() ? counts.front() : effective_count(windows.masses_about(windows.middles.front(), around));
-  return effective > least.noise * least.noise && least.is_met(masses, effective);
+  contents.effective =
+      around.empty() ? contents.counts.front() : effective_count(windows.masses_about(windows.middles.front(), around));
+  return contents;
+}
+
+// By its energy, a patch of a cold disc or cloud holds itself together. But there is about as much in phase space all
+// along its orbit, or right beside it. A group may stand out by its count, as the stars about a black hole do, or by
+// its mass, as a coarse satellite in a finely sampled host does. `around` is a sample that tells how noisy that mass
+// is.
+bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals, Contrast least,
+                std::span<const Body> around = {}) {
+  const GroupModel* host = host_around(rivals, model);
+  if (!host) {
+    // Each piece of a disc ends where the next begins, so none lies within another. But no valley parts them.
+    host = host_among(rivals, model);
+    if (!host || host->energy_of({model.centre, model.velocity}) >= 0 || least.with_side == 0) return true;
+    least.with_orbit = 0;
+  }
+  const Contents in_phase_space = contents_of(reader, windows_to_compare(*host, model), around);
+  if (in_phase_space.shows(least)) return true;
+  if (!in_phase_space.shows({least.with_orbit, 0, least.noise})) return false;
+  // A cold disc that spins the way that it orbits fills the window beside it by itself. Its valley shows in space.
+  Windows of_any_speed = windows_to_compare(*host, model);
+  of_any_speed.speed = INFINITY;
+  return contents_of(reader, of_any_speed, around).shows({0, least.with_side, least.noise});
 }
 
 // A model is fitted many times, so this takes two scans where `draw_weighted_sample` may take seven.

@@ -91,8 +91,27 @@ class Field {
     growths_.push_back({std::move(seed)});
   }
 
+  void replant(const FoundModel& found, const Body& nucleus) {
+    const bool is_centred =
+        std::sqrt(squared_distance(found.model.centre, nucleus.position)) <= found.model.core_radius;
+    growths_.push_back({found.model, is_centred, found.tracers, found.core_tracers});
+    if (is_centred) return;
+    growths_.back().model.centre = nucleus.position;
+    growths_.back().model.velocity = nucleus.velocity;
+  }
+
+  // A model that is gone leaves its particles to its rivals. Many small ones may together have had much of one.
+  void hand_on(const GroupModel& gone) {
+    for (Growth& growth : growths_) {
+      if (gone.overlaps(growth.model)) growth.freed_mass += gone.mass;
+      if (growth.freed_mass > kSettledMass * growth.model.mass) growth.has_settled = false;
+    }
+  }
+
+  bool has_settled() const { return std::ranges::all_of(growths_, &Growth::has_settled); }
+
   void grow() {
-    for (int round = 0; round < kMaxRounds && !std::ranges::all_of(growths_, &Growth::has_settled); ++round) fit_once();
+    for (int round = 0; round < kMaxRounds && !has_settled(); ++round) fit_once();
     for (Growth& growth : growths_) {
       growth.has_settled = true;
       growth.fits_without_growth = 0;
@@ -112,6 +131,7 @@ class Field {
     std::vector<uint64_t> tracers;
     std::vector<uint64_t> core_tracers;
     int fits_without_growth = 0;
+    double freed_mass = 0;  // Of the rivals that have gone since its last fit.
   };
 
   static bool is_taken(std::span<const Growth> growths, const GroupModel& model) {
@@ -208,6 +228,9 @@ class Field {
         growths_.push_back(std::move(growth));
       }
     }
+    for (const Fit& fit : fits) {
+      if (!fit.is_first() && !fit.is_undone && !fit.after) hand_on(fit.before.model);
+    }
     // A change matters to a rival if it is large for both.
     for (const auto& [changed, mass] : changes) {
       for (Growth& growth : growths_) {
@@ -236,6 +259,20 @@ std::vector<FoundModel> find_models(StepReader& reader) {
     for (const pb::GroupModel& seed : seeds[index].models()) field.sow(from_wire(seed));
     if (index + 1 == search.size() || is_for_hosts(index) != is_for_hosts(index + 1)) field.grow();
   }
+  return field.harvest();
+}
+
+std::optional<std::vector<FoundModel>> correct_models(StepReader& reader, std::span<const FoundModel> models,
+                                                      std::span<const std::optional<Body>> nuclei) {
+  Field field(reader);
+  for (size_t index = 0; index < models.size(); ++index) {
+    if (nuclei[index]) field.replant(models[index], *nuclei[index]);
+  }
+  for (size_t index = 0; index < models.size(); ++index) {
+    if (!nuclei[index]) field.hand_on(models[index].model);
+  }
+  if (field.has_settled()) return std::nullopt;
+  field.grow();
   return field.harvest();
 }
 

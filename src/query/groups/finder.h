@@ -5,6 +5,8 @@
 // settled. The result does not depend on the servers or the slices.
 #pragma once
 
+#include <optional>
+
 #include "query/groups/errands.h"
 
 namespace driftwell {
@@ -17,5 +19,10 @@ struct FoundModel {
 
 // The heaviest comes first. Blocks, and throws as the reader does, or a 413 if there are too many particles or groups.
 std::vector<FoundModel> find_models(StepReader& reader);
+
+// `nuclei` has the centre and velocity of each model's group, or nothing if it proved to be none. Such a model is
+// dropped. Those from which it took much, or whose core misses their nucleus, grow again. Returns nothing if none does.
+std::optional<std::vector<FoundModel>> correct_models(StepReader& reader, std::span<const FoundModel> models,
+                                                      std::span<const std::optional<Body>> nuclei);
 
 }  // namespace driftwell

@@ -1,9 +1,9 @@
 """A lone disc is one group, and a host's centre is its own."""
 
 import numpy as np
+import pytest
 
 import driftwell as client
-from support.known_issue import known_issue
 from support.snapshots import write_hdf5
 from support.workloads import blob
 
@@ -36,18 +36,27 @@ def kuzmin_disc(rng, count):
     return positions, rotation + rng.normal(size=(count, 3)) * warmth[:, None], np.full(count, 1 / count)
 
 
-def test_a_lone_disc_is_one_group(start_pool, tmp_path):
-    run = run_of(start_pool, tmp_path, *kuzmin_disc(np.random.default_rng(3), 4000))
-    listed, bound = run.groups().counts[0], run.bound().bound_count
-    with known_issue("groups-split-a-lone-disc"):
-        assert listed > 0.85 * bound
+@pytest.mark.parametrize("seed", range(10))
+def test_a_lone_disc_is_one_group(start_pool, tmp_path, seed):
+    run = run_of(start_pool, tmp_path, *kuzmin_disc(np.random.default_rng(seed), 4000))
+    assert run.groups().counts == pytest.approx([run.bound().bound_count], rel=0.05)
+
+
+def test_two_discs_that_spin_as_they_orbit_are_two_groups(start_pool, tmp_path):
+    rng = np.random.default_rng(1)
+    first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 3200)
+    second = positions + (3, 0, 0), velocities * 0.8**0.5 + (0, 0.9, 0), masses * 0.8
+    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second))).groups()
+    assert groups.centres[:, 0] == pytest.approx([0, 3], abs=0.2)
+    assert groups.masses == pytest.approx([1, 0.8], rel=0.2)
 
 
 def test_a_passer_does_not_move_its_hosts_centre(start_pool, tmp_path):
     rng = np.random.default_rng(2)
     host, (positions, velocities, masses) = plummer(rng, 3000, 1, 3), plummer(rng, 1000, 0.3, 0.1)
     passer = positions + (2, 0, 0), velocities + (0, 1.55, 0), masses
-    found = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, passer))).bound()
+    run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, passer)))
+    found, alone = run.bound(), run.bound(id_range=[1, 3000])
     assert found.bound_count < 3150
-    with known_issue("bound-takes-a-passers-centre"):
-        assert found.centre[0] < 1
+    assert found.centre == pytest.approx(alone.centre, abs=0.1)
+    assert found.velocity == pytest.approx(alone.velocity, abs=0.02)
