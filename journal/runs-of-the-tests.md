@@ -64,3 +64,4 @@ That seed's referee wanted a snapshot of a step that a run had committed after i
 At af502107, three listed seeds of the simulator failed, since other fixes had given them new histories. One showed that [deleting a side run could end the epoch](bugs/deleted-side-run-ended-the-epoch.md). One ran out of CPU time in the simulator's own allocator. In the third, a backlog of snapshots was written too slowly.
 We ended the run at bb8ac098 once that third seed, 31 of `--small-caps`, had failed again. The leader still rested for 2 s whenever a snapshot's replay took over 2 s, and that rest is now gone too.
 The fix gives the seed another history with a smaller backlog, so its passing does not show that the old backlog of 56 snapshots would now be written within the simulator's 150 s.
+At 8102a176, the test of a leader's short absence failed. 87ae378f had the same code, and passed one run and failed the next. [That fix had been incomplete](bugs/new-leader-makes-third-copies.md).

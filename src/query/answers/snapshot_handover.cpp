@@ -445,7 +445,7 @@ void SnapshotHandover::copy_batch(Progress& progress) {
   }
 }
 
-bool SnapshotHandover::add_copies(RunId run, const SnapshotListing& listing, std::span<const ListedFile> files) {
+bool SnapshotHandover::add_copies(RunId run, SnapshotListing& listing, std::span<const ListedFile> files) {
   if (files.empty()) return false;
   std::erase_if(resting_until_, [&](const auto& entry) { return pool_.watch.now() > entry.second; });
   const ViewPtr view = pool_.watch.view();
@@ -484,6 +484,11 @@ bool SnapshotHandover::add_copies(RunId run, const SnapshotListing& listing, std
   const std::vector<ServerId> failed = order_copies(run, batches);
   const Instant now = pool_.watch.now();
   for (const ServerId heir : failed) resting_until_[heir] = now + kRestOfAFailedHeir + kRestOverWaiting * (now - began);
+  for (const ServerId heir : failed) batches.erase(heir);
+  for (const auto& [heir, batch] : batches) {
+    for (const ListedFile& file : batch.inherit())
+      listing.files[step_of_snapshot(file.name())].emplace_back(file).set_server(heir);
+  }
   return has_more || !failed.empty();
 }
 

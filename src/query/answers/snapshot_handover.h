@@ -60,9 +60,9 @@ class SnapshotHandover {
   // Has one batch of files copied for each departing server. It blocks, and only one thread may call it.
   void advance();
   // Has a second copy made of these files of that run, as far as one batch for each heir goes. Returns whether it is
-  // worth calling again with the rest. If no other lab takes a file, another machine of its own lab does. For the same
-  // thread.
-  bool add_copies(RunId run, const SnapshotListing& listing, std::span<const ListedFile> files);
+  // worth calling again with the rest. If no other lab takes a file, another machine of its own lab does. The new
+  // copies are added to the listing. For the same thread.
+  bool add_copies(RunId run, SnapshotListing& listing, std::span<const ListedFile> files);
   // Whether the other labs have refused any file since the last call. For the same thread.
   bool take_refusals() { return std::exchange(has_refused_files_, false); }
   // Those of these servers that have not been silent for long. For the same thread.
