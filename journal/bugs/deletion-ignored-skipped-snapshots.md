@@ -10,4 +10,4 @@
 
 **The test.** `test_a_deletion_fails_if_the_snapshots_that_it_waits_for_are_skipped` in `tests/cluster/test_snapshots_stay_safe.py`.
 
-**The cost.** None. The check is in the command line, so a client of one's own must compare `missing_steps` itself. `submit --replace` has no such check, but leaves the old run recoverable.
+**The cost.** None. The check is in the command line, so a client of one's own must compare `missing_steps` itself. `submit --replace` got [its own check](replacement-ignores-skipped-snapshots.md) later.

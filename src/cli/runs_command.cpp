@@ -91,8 +91,7 @@ void stop_run(RemotePool& pool, RunId run) {
 
 // Keeps the runs that these would replace. They are stopped already, but an order to that end says that they are
 // wanted.
-void withdraw_replacements(RemotePool& pool, const std::vector<ListedRun>& unwanted) {
-  const pb::ClusterConfig config = pool.config();
+void withdraw_replacements(RemotePool& pool, const pb::ClusterConfig& config, const std::vector<ListedRun>& unwanted) {
   for (const ListedRun& listed : unwanted) {
     const pb::Run* run = find_run(config, listed.id);
     const pb::Run* old = run ? find_run(config, run->replaces()) : nullptr;
@@ -118,36 +117,52 @@ SnapshotProgress progress_of_snapshots(RemotePool& pool, RunId run) try {
   return {};  // It has been replaced or deleted meanwhile. Any other refusal also meets the deletion.
 }
 
+// The snapshots that each run was missing when the command began to wait.
+using MissingSnapshots = std::map<RunId, std::set<uint64_t>>;
+
+void begin_to_wait(RemotePool& pool, const ListedRun& run, const std::vector<ListedRun>& unwanted,
+                   MissingSnapshots& missing) {
+  const pb::ClusterConfig config = pool.config();
+  withdraw_replacements(pool, config, unwanted);
+  if (run.stage == "advancing" || run.stage == "queued") {
+    stop_run(pool, run.id);
+    spdlog::info("run {} is stopped", run.name);
+  }
+  for (const ListedRun& each : unwanted) {
+    const pb::Run* known = find_run(config, each.id);
+    if (known && !known->hidden() && !missing.contains(each.id) &&
+        std::ranges::any_of(lineage_of(config, *known), [](const pb::Run* kin) { return has_snapshots(*kin); }))
+      missing[each.id] = progress_of_snapshots(pool, each.id).missing;
+  }
+  spdlog::info("run {} {}, so this waits for them; --force would give them up", run.name, kSnapshotsAreDue);
+}
+
+void check_that_none_went_missing(RemotePool& pool, const ListedRun& run, const MissingSnapshots& before) {
+  if (!before.contains(run.id)) return;
+  std::set<uint64_t> missing = progress_of_snapshots(pool, run.id).missing;
+  std::erase_if(missing, [&](uint64_t step) { return before.at(run.id).contains(step); });
+  if (missing.empty()) return;
+  throw Error(
+      "run {} was not deleted, since {} of its snapshots were skipped or went missing meanwhile, from step {} on. "
+      "`driftwell status` says why. Export the steps that you need, and then delete it again",
+      run.name, missing.size(), *missing.begin());
+}
+
 // The leader deletes no run that still owes snapshots. So the run is stopped, and gets the time to write them. None of
-// the `unwanted` runs, of which it is one, may replace another meanwhile.
-std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, const std::vector<ListedRun>& unwanted) {
-  std::set<uint64_t> missing_before;
+// the `unwanted` runs, of which it is one, may replace another meanwhile, or lose a snapshot unnoticed.
+std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, const std::vector<ListedRun>& unwanted,
+                                       MissingSnapshots& missing_before) {
   for (bool is_first = true;; is_first = false) {
+    check_that_none_went_missing(pool, run, missing_before);
     try {
       return delete_for_good(pool, run.id);
     } catch (const InputError& refusal) {
       if (std::string_view(refusal.what()).find(kSnapshotsAreDue) == std::string_view::npos) throw;
     }
-    if (is_first) withdraw_replacements(pool, unwanted);
-    if (is_first && (run.stage == "advancing" || run.stage == "queued")) {
-      stop_run(pool, run.id);
-      spdlog::info("run {} is stopped", run.name);
-    }
-    if (is_first)
-      spdlog::info("run {} {}, so this waits for them; --force would give them up", run.name, kSnapshotsAreDue);
-    SnapshotProgress progress = progress_of_snapshots(pool, run.id);
-    if (is_first) missing_before = progress.missing;
+    if (is_first) begin_to_wait(pool, run, unwanted, missing_before);
     do {
       std::this_thread::sleep_for(std::chrono::seconds(1));
-      progress = progress_of_snapshots(pool, run.id);
-    } while (progress.is_pending);
-    std::erase_if(progress.missing, [&](uint64_t step) { return missing_before.contains(step); });
-    if (!progress.missing.empty()) {
-      throw Error(
-          "run {} was not deleted, since {} of its snapshots were skipped or went missing meanwhile, from step {} on. "
-          "`driftwell status` says why. Export the steps that you need, and then delete it again",
-          run.name, progress.missing.size(), *progress.missing.begin());
-    }
+    } while (progress_of_snapshots(pool, run.id).is_pending);
   }
 }
 
@@ -164,10 +179,11 @@ void delete_runs(const Options& options) {
     run ? replaced.push_back(*run) : listed.push_back(runs.to_discard(name));
   }
   for (const pb::Run& run : replaced) spdlog::info("{}", delete_for_good(pool, run.id(), run.replaced_by()));
+  MissingSnapshots missing;
   for (const ListedRun& run : listed) {
     spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
-    spdlog::info(
-        "{}", options.force ? delete_for_good(pool, run.id, 0, true) : delete_after_its_snapshots(pool, run, listed));
+    spdlog::info("{}", options.force ? delete_for_good(pool, run.id, 0, true)
+                                     : delete_after_its_snapshots(pool, run, listed, missing));
   }
   // The operator may have meant to call the replacement off, and have come a moment late.
   const pb::ClusterConfig config = pool.config_about(0);

@@ -2,8 +2,8 @@
 //
 // SYNC_LOG names a file that gets the path of everything that is synced. The rename with the number FAILING_RENAME fails
 // with EIO, and at the one with the number KILLING_RENAME the process is killed. Writes to paths that contain
-// HUNG_FOLDER hang, until the file that HUNG_UNTIL names exists. Syncs of data whose paths match the pattern HUNG_SYNCS
-// hang while the file that HUNG_WHILE names exists.
+// HUNG_FOLDER hang, until the file that HUNG_UNTIL names exists. HUNG_STREAMS does the same for the large writes of
+// streams. Syncs of data whose paths match the pattern HUNG_SYNCS hang while the file that HUNG_WHILE names exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -14,6 +14,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static int is_set_to(const char* name, int number) { return getenv(name) && atoi(getenv(name)) == number; }
@@ -35,19 +36,24 @@ static const char* path_of(int descriptor, char path[PATH_MAX]) {
   return path;
 }
 
-static void hang_if_asked(int descriptor) {
+static void hang_if_asked(const char* setting, int descriptor) {
   char path[PATH_MAX];
-  if (!getenv("HUNG_FOLDER") || !strstr(path_of(descriptor, path), getenv("HUNG_FOLDER"))) return;
+  if (!getenv(setting) || !strstr(path_of(descriptor, path), getenv(setting))) return;
   while (!getenv("HUNG_UNTIL") || access(getenv("HUNG_UNTIL"), F_OK) != 0) sleep(1);
 }
 
 ssize_t write(int descriptor, const void* bytes, size_t count) {
-  hang_if_asked(descriptor);
+  hang_if_asked("HUNG_FOLDER", descriptor);
   return syscall(SYS_write, descriptor, bytes, count);
 }
 
+ssize_t writev(int descriptor, const struct iovec* parts, int count) {
+  hang_if_asked("HUNG_STREAMS", descriptor);
+  return syscall(SYS_writev, descriptor, parts, count);
+}
+
 ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
-  hang_if_asked(descriptor);
+  hang_if_asked("HUNG_FOLDER", descriptor);
   return syscall(SYS_pwrite64, descriptor, bytes, count, offset);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/holds.h"
+#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/replies.h"
@@ -151,8 +152,9 @@ pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunI
 // The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
 bool is_replacement_withdrawn(const pb::ClusterConfig& config, const pb::Run& run) {
   const pb::Run* old = find_run(config, run.replaces());
-  return old && !old->hidden() && old->has_state_order() &&
-         old->state_order().authorization() != run.submission().authorization();
+  if (!old || old->hidden()) return false;
+  return ids_in_note(config, kWithdrawnReplacementsNote).contains(run.id()) ||
+         (old->has_state_order() && old->state_order().authorization() != run.submission().authorization());
 }
 
 std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed) {

@@ -30,7 +30,8 @@ bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histori
 using IsReversible = std::function<bool(const pb::Command::SignedRequest& submission)>;
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible = {});
 
-// Whether the operator has shown that the run which this one was to replace is still wanted.
+// Whether the operator has shown that the run which this one was to replace is still wanted, or that run has
+// since skipped a snapshot.
 bool is_replacement_withdrawn(const pb::ClusterConfig& config, const pb::Run& run);
 
 }  // namespace driftwell

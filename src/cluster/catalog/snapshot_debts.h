@@ -1,5 +1,5 @@
-// What departures have left unsettled about scheduled snapshots. The leader commits each of these notes before it gives
-// the verdict that relies on it, so later commands and later leaders know of it.
+// What departures and failed writings have left unsettled about scheduled snapshots. The leader commits each of these
+// notes before the step that relies on it, so later commands and later leaders know of it.
 #pragma once
 
 #include <set>
@@ -14,10 +14,12 @@ namespace driftwell {
 constexpr const char* kOwingRunsNote = "snapshot_owing_runs";
 // The servers that may have gone without handing over their files of deleted runs.
 constexpr const char* kUnsettledServersNote = "snapshot_unsettled_servers";
+// The runs that may no longer replace their old ones, since a snapshot for which they waited has been skipped.
+constexpr const char* kWithdrawnReplacementsNote = "snapshot_withdrawn_replacements";
 // How many snapshots the pool should have, which shows whether a silent server hides any. See SnapshotCensus.
 constexpr const char* kSnapshotCensusNote = "snapshot_census";
 
-// Each of the first two notes has one ID on a line.
+// Each of the first three notes has one ID on a line.
 std::set<uint64_t> ids_in_note(const pb::ClusterConfig& config, const char* key);
 std::string note_of_ids(const std::set<uint64_t>& ids);
 

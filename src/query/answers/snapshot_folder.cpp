@@ -183,6 +183,15 @@ void SnapshotFolder::remove_replaced_files(RunId run, Step step) {
   }
 }
 
+// And for this. A writing that was interrupted leaves files that have the names of the next one's.
+bool SnapshotFolder::is_left_over(const PoolView& view, const ListedFile& own, const ListedFile& offered) {
+  if (view.run().id() == 0) return false;
+  const Step step = step_of_snapshot(own.name());
+  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::look);
+  const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  return is_replaced(own, whole) && whole.contains(own.name()) && can_stand_in(offered, whole.at(own.name()));
+}
+
 // The same goes for this. A finished file is replaced only if its snapshot has lost another.
 bool SnapshotFolder::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
   const PoolView view = pool_.watch.view()->for_run(run);
@@ -299,7 +308,7 @@ DiskQuota::Reservation SnapshotFolder::reserve_room(const fs::path& folder, uint
   return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
 }
 
-// Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no sound file.
+// Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no file in use.
 void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
   const auto is_heir = [&](const PoolView& view) {
     return heirs_in(*view.config).contains({file.server(), view.self});
@@ -319,6 +328,7 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
     if (lacks_its_receipt) {
       restore_receipt(path, *own, file.receipt());
     } else if (!can_stand_in(*own, file)) {
+      if (is_left_over(view, *own, file)) return false;
       throw DataError("it has another {}", file.name());
     }
     return true;

@@ -42,6 +42,7 @@ class SnapshotFolder {
   pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
   std::filesystem::path make_folder_of(RunId run) const;
   void remove_replaced_files(RunId run, Step step);
+  bool is_left_over(const PoolView& view, const ListedFile& own, const ListedFile& offered);
   bool is_to_be_mended(RunId run, Step step, uint64_t new_layout);
   bool is_finished(RunId run, Step step) const;
   bool is_to_be_written(RunId run, Step step) const;

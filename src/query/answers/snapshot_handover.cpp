@@ -195,6 +195,17 @@ std::string doubt_about_lone_receipts(const SnapshotLook& look) {
                      run_id_text(doubted->first), doubted->second.value);
 }
 
+bool has_note(const PoolView& view, const char* key, const std::string& value) {
+  const auto note = view.config->notes().find(key);
+  return (note == view.config->notes().end() ? "" : note->second) == value;
+}
+
+bool has_sound_copy(const SnapshotListing& listing, ServerId server, const ListedFile& file) {
+  const auto files = listing.files.find(step_of_snapshot(file.name()));
+  const auto is_that_copy = [&](const ListedFile& copy) { return copy.server() == server && can_stand_in(copy, file); };
+  return files != listing.files.end() && std::ranges::any_of(files->second, is_that_copy);
+}
+
 uint64_t bytes_of(const pb::SnapshotTask& batch) {
   uint64_t bytes = 0;
   for (const ListedFile& file : batch.inherit()) bytes += file.bytes();
@@ -350,10 +361,12 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   bool is_unlisted = false;
   std::string lack;
   std::set<uint64_t> owing;
+  std::map<RunId, std::set<Step>> taken_away;
   const SnapshotCensus noted = SnapshotCensus::noted_in(*view->config);
   SnapshotLook seen(noted);
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
     seen.add(of_run, listing);
+    if (!listing.taken_away.empty()) taken_away[of_run.selected] = listing.taken_away;
     const bool is_silent = listing.silent.contains(leaver.id);
     has_failed_to_list |= is_silent && !leaver.is_down && has_snapshots(of_run.run());
     if (is_silent && !must_be_sure) return;
@@ -394,6 +407,8 @@ void SnapshotHandover::take_inventory(Progress& progress) {
         "it may have the last copy of a file of a deleted run's snapshot, which is not whole on the servers that "
         "answer";
   }
+  // Another silent server may still have a file of such a snapshot.
+  if (lack.empty() && unlisted.silent.size() == unlisted.silent.count(leaver.id)) note_taken_away(taken_away);
   // It may go in spite of a lack, by force.
   if (hides_deleted_runs && (is_too_old || !lack.empty())) add_to_note(kUnsettledServersNote, {leaver.id});
   finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
@@ -438,8 +453,8 @@ void SnapshotHandover::copy_batch(Progress& progress) {
     *batches[heir].add_inherit() = std::move(copies.back().source);
   }
   if (copies.empty()) progress.to_copy.erase(run);
-  for (const ServerId heir : order_copies(run, batches)) {
-    ++progress.failures[heir];
+  for (const auto& [heir, fault] : order_copies(run, batches)) {
+    if (fault == Fault::of_the_heir) ++progress.failures[heir];
     progress.to_copy.clear();  // Some may have been copied, or have turned out to be damaged.
     progress.next_try = pool_.watch.now() + kAfterFailure;
   }
@@ -481,10 +496,12 @@ bool SnapshotHandover::add_copies(RunId run, SnapshotListing& listing, std::span
   }
   if (batches.empty()) return false;
   const Instant began = pool_.watch.now();
-  const std::vector<ServerId> failed = order_copies(run, batches);
+  const std::map<ServerId, Fault> failed = order_copies(run, batches);
   const Instant now = pool_.watch.now();
-  for (const ServerId heir : failed) resting_until_[heir] = now + kRestOfAFailedHeir + kRestOverWaiting * (now - began);
-  for (const ServerId heir : failed) batches.erase(heir);
+  for (const auto& [heir, fault] : failed) {
+    if (fault == Fault::of_the_heir) resting_until_[heir] = now + kRestOfAFailedHeir + kRestOverWaiting * (now - began);
+    batches.erase(heir);
+  }
   for (const auto& [heir, batch] : batches) {
     for (const ListedFile& file : batch.inherit())
       listing.files[step_of_snapshot(file.name())].emplace_back(file).set_server(heir);
@@ -508,7 +525,8 @@ void SnapshotHandover::note_census(const SnapshotCensus& census) {
   if (census != SnapshotCensus::noted_in(*pool_.watch.view()->config)) commit_note(kSnapshotCensusNote, census.note());
 }
 
-std::vector<ServerId> SnapshotHandover::order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {
+std::map<ServerId, SnapshotHandover::Fault> SnapshotHandover::order_copies(
+    RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {
   const Heirs before = heirs_in(*pool_.watch.view()->config);
   Heirs heirs = before;
   net::TreeTargets targets;
@@ -524,23 +542,30 @@ std::vector<ServerId> SnapshotHandover::order_copies(RunId run, const std::map<S
   net::TreeResult result =
       pool_.engine.ask(pb::METHOD_SNAPSHOT, common.SerializeAsString(), targets, time_to_store(most_bytes));
   result.failed.insert(result.failed.end(), result.unasked.begin(), result.unasked.end());
-  if (result.failed.empty() || heirs == before) return std::move(result.failed);
+  if (result.failed.empty()) return {};
 
-  // A new heir that has taken nothing is none, or the note would grow with each try in a full pool.
   const SnapshotListing listing = ask_for_files(pool_.engine, pool_.watch.view()->for_run(run), Audience::everyone,
                                                 std::nullopt, ListingPurpose::look);
+  std::map<ServerId, Fault> faults;
   for (const ServerId heir : result.failed) {
-    const auto has_taken = [&](const ListedFile& given) {
-      const auto files = listing.files.find(step_of_snapshot(given.name()));
-      return files != listing.files.end() && std::ranges::any_of(files->second, [&](const ListedFile& file) {
-               return file.server() == heir && file.name() == given.name();
-             });
-    };
-    if (listing.silent.contains(heir) || std::ranges::any_of(batches.at(heir).inherit(), has_taken)) continue;
+    const auto& files = batches.at(heir).inherit();
+    const auto is_on_offer = [&](const ListedFile& file) { return has_sound_copy(listing, file.server(), file); };
+    const auto has_taken = [&](const ListedFile& file) { return has_sound_copy(listing, heir, file); };
+    const bool is_silent = listing.silent.contains(heir);
+    faults[heir] = is_silent || std::ranges::all_of(files, is_on_offer) ? Fault::of_the_heir : Fault::of_a_source;
+    // A new heir that has taken nothing is none, or the note would grow with each try in a full pool.
+    if (is_silent || std::ranges::any_of(files, has_taken)) continue;
     std::erase_if(heirs, [&](const auto& pair) { return pair.second == heir && !before.contains(pair); });
   }
   note_heirs(heirs);
-  return std::move(result.failed);
+  return faults;
+}
+
+// The receipts that say so go with the server that departs.
+void SnapshotHandover::note_taken_away(const std::map<RunId, std::set<Step>>& steps) {
+  const ViewPtr view = pool_.watch.view();
+  const std::string note = note_of_taken_steps(*view, steps);
+  if (!has_note(*view, kTakenStepsNote, note)) commit_note(kTakenStepsNote, note);
 }
 
 void SnapshotHandover::note_heirs(const Heirs& heirs) {
@@ -562,10 +587,7 @@ void SnapshotHandover::commit_note(const char* key, const std::string& value) {
   pb::Command command;
   command.mutable_note()->set_key(key);
   command.mutable_note()->set_value(value);
-  const auto is_noted = [&](const PoolView& view) {
-    const auto note = view.config->notes().find(key);
-    return (note == view.config->notes().end() ? "" : note->second) == value;
-  };
+  const auto is_noted = [&](const PoolView& view) { return has_note(view, key, value); };
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE ||
       !is_noted(*pool_.watch.wait(kAfterFailure, is_noted))) {
     throw Error("the pool has no leader");

@@ -85,12 +85,14 @@ class SnapshotHandover {
     Instant next_try{};
     Handover verdict;  // Guarded by the mutex. Only `advance` uses the rest.
   };
+  enum class Fault { of_the_heir, of_a_source };
   using Givers = std::map<ServerId, std::shared_ptr<Progress>>;
 
   void take_inventory(Progress& progress);
   void copy_batch(Progress& progress);
-  // Returns the heirs that have failed.
-  std::vector<ServerId> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
+  // Returns the heirs that have failed, and whose fault that was.
+  std::map<ServerId, Fault> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
+  void note_taken_away(const std::map<RunId, std::set<Step>>& steps);
   void note_heirs(const Heirs& heirs);
   // Returns whether the note had all of these IDs already.
   bool add_to_note(const char* key, const std::set<uint64_t>& ids);

@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/replays.h"
+#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/consensus/caps.h"
 #include "query/answers/answers.h"
 #include "query/answers/snapshot_listing.h"
@@ -275,7 +276,7 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
                                                                  : error.what();
     mending.next_try = pool_.watch.now() + (error.status == 507 ? kAfterVainMending : kMendingPoll);
     if (!why) return;
-    mending.obstacle = *why;
+    mending.obstacle = *why + withdraw_replacements(*pool_.watch.view()->config, run.id());
     mending.failures_in_a_row = 0;
   } catch (const Error& error) {
     return spdlog::warn("a snapshot that has lost a file will be tried again: {}", error.what());
@@ -378,12 +379,28 @@ std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, 
   return reply.outcome() == pb::Reply::REFUSED ? std::optional("it is lost, and " + reply.message()) : std::nullopt;
 }
 
+// Whoever replaces a run counts on its due snapshots. Returns what the alert about them must add.
+std::string SnapshotLeader::withdraw_replacements(const pb::ClusterConfig& config, RunId old) {
+  const std::set<RunId> noted = ids_in_note(config, kWithdrawnReplacementsNote);
+  std::set<RunId> withdrawn;
+  bool has_any = false;
+  for (const pb::Run& run : config.runs()) {
+    has_any |= run.replaces() == old;
+    if (run.replaces() == old || (run.replaces() != 0 && noted.contains(run.id()))) withdrawn.insert(run.id());
+  }
+  if (withdrawn != noted) write_note(kWithdrawnReplacementsNote, note_of_ids(withdrawn));
+  if (!has_any) return "";
+  return fmt::format(". So it is not replaced. Export the steps that you need, and then give `driftwell delete {}`.",
+                     run_id_text(old));
+}
+
 // The schedule goes on only once the alert is committed.
 void SnapshotLeader::report_skipped(const pb::Run& run, Step step, const std::string& why) {
   const ViewPtr view = pool_.watch.view();
   std::map<RunId, std::string> alerts = alerts_by_run(*view->config, kSkippedSnapshotsNote);
   alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}",
                                  run.name(), step.value, why);
+  alerts[run.id()] += withdraw_replacements(*view->config, run.id());
   write_note(kSkippedSnapshotsNote, note_of_alerts(alerts));
   write_note(kSkippedStepsNote, note_with_skipped_step(*view->config, run, step));
 }

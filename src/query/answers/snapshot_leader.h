@@ -38,6 +38,7 @@ class SnapshotLeader {
   std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void await_replay(RunId run, Step step);
+  std::string withdraw_replacements(const pb::ClusterConfig& config, RunId old);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step, bool is_mending, int& failures_in_a_row);
   SnapshotListing copy_step(RunId run, Step step);

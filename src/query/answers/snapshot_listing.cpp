@@ -50,6 +50,7 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   task.mutable_version()->set_step(only_step.value_or(Step{}).value);
   task.set_lists_one_step(only_step.has_value());
   SnapshotListing listing{.silent = silent};
+  if (!only_step) listing.taken_away = noted_as_taken_away(view);
   pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, audience), purpose, listing.silent);
   const std::set<ServerId> members = members_of(view);
   listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members);

@@ -8,26 +8,43 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMaxMissingListed = 1000;
-// It bounds the note. The snapshots of an older stretch count as lost, so they are written if that is possible.
-constexpr size_t kMaxSkippedStretches = 1024;
+// It bounds a note. The snapshots of an older stretch count as lost, so they are written if that is possible.
+constexpr size_t kMaxStretches = 1024;
 
-struct SkippedStretch {
+struct Stretch {
   RunId run = 0;
   Step first;
   Step last;
 };
 
-// The oldest come first. Once the operator has withdrawn a run's alert, the steps of its present period are owed again.
-std::vector<SkippedStretch> skipped_stretches(const pb::ClusterConfig& config) {
-  const auto note = config.notes().find(kSkippedStepsNote);
+// Of the runs that still exist. The oldest come first.
+std::vector<Stretch> stretches_in(const pb::ClusterConfig& config, const char* key) {
+  const auto note = config.notes().find(key);
   if (note == config.notes().end()) return {};
-  const std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedSnapshotsNote);
   std::istringstream lines(note->second);
-  std::vector<SkippedStretch> stretches;
-  for (SkippedStretch next; lines >> next.run >> next.first.value >> next.last.value;) {
-    const pb::Run* run = find_run(config, next.run);
-    if (run && (alerts.contains(next.run) || next.last.value < start_of_period(*run))) stretches.push_back(next);
+  std::vector<Stretch> stretches;
+  for (Stretch next; lines >> next.run >> next.first.value >> next.last.value;) {
+    if (find_run(config, next.run)) stretches.push_back(next);
   }
+  return stretches;
+}
+
+std::string note_of_stretches(std::span<const Stretch> stretches) {
+  std::string note;
+  for (const Stretch& stretch : stretches.last(std::min(stretches.size(), kMaxStretches))) {
+    note += fmt::format("{} {} {}\n", stretch.run, stretch.first.value, stretch.last.value);
+  }
+  return note;
+}
+
+// Once the operator has withdrawn a run's alert, the steps of its present period are owed again.
+std::vector<Stretch> skipped_stretches(const pb::ClusterConfig& config) {
+  std::vector<Stretch> stretches = stretches_in(config, kSkippedStepsNote);
+  if (stretches.empty()) return {};
+  const std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedSnapshotsNote);
+  std::erase_if(stretches, [&](const Stretch& stretch) {
+    return !alerts.contains(stretch.run) && stretch.last.value >= start_of_period(*find_run(config, stretch.run));
+  });
   return stretches;
 }
 
@@ -126,8 +143,8 @@ std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) 
 }
 
 std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
-  std::vector<SkippedStretch> stretches = skipped_stretches(config);
-  const auto before = std::ranges::find_if(stretches, [&](const SkippedStretch& stretch) {
+  std::vector<Stretch> stretches = skipped_stretches(config);
+  const auto before = std::ranges::find_if(stretches, [&](const Stretch& stretch) {
     return stretch.run == run.id() && first_due_from(run, stretch.last.value + 1) == step;
   });
   if (before == stretches.end()) {
@@ -135,11 +152,36 @@ std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Ru
   } else {
     before->last = step;
   }
-  std::string note;
-  for (const SkippedStretch& stretch : std::span(stretches).last(std::min(stretches.size(), kMaxSkippedStretches))) {
-    note += fmt::format("{} {} {}\n", stretch.run, stretch.first.value, stretch.last.value);
+  return note_of_stretches(stretches);
+}
+
+std::string note_of_taken_steps(const PoolView& view, const std::map<RunId, std::set<Step>>& steps) {
+  std::vector<Stretch> stretches;
+  for (const pb::Run& run : view.config->runs()) {
+    if (!steps.contains(run.id())) continue;
+    const std::set<Step>& taken = steps.at(run.id());
+    bool follows_one = false;
+    for (const Step step : steps_dealt_with(view, run)) {
+      if (taken.contains(step) && !follows_one) stretches.push_back({run.id(), step, step});
+      follows_one = taken.contains(step);
+      if (follows_one) stretches.back().last = step;
+    }
   }
-  return note;
+  return note_of_stretches(stretches);
+}
+
+std::set<Step> noted_as_taken_away(const PoolView& view) {
+  std::vector<Stretch> stretches = stretches_in(*view.config, kTakenStepsNote);
+  std::erase_if(stretches, [&](const Stretch& stretch) { return stretch.run != view.selected; });
+  if (stretches.empty()) return {};
+  const std::vector<Step> steps = steps_dealt_with(view, view.run());
+  std::set<Step> taken;
+  for (const Stretch& stretch : stretches) {
+    for (auto step = std::ranges::lower_bound(steps, stretch.first); step != steps.end() && *step <= stretch.last;
+         ++step)
+      taken.insert(*step);
+  }
+  return taken;
 }
 
 Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run) {
@@ -176,7 +218,7 @@ bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {
 
 std::vector<Step> written_steps(const PoolView& view, const pb::Run& run) {
   std::vector<Step> steps = steps_dealt_with(view, run);
-  for (const SkippedStretch& skipped : skipped_stretches(*view.config)) {
+  for (const Stretch& skipped : skipped_stretches(*view.config)) {
     if (skipped.run != run.id()) continue;
     std::erase_if(steps, [&](Step step) { return skipped.first <= step && step <= skipped.last; });
   }

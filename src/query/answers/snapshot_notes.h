@@ -15,6 +15,8 @@ constexpr const char* kSkippedSnapshotsNote = "snapshot_skipped";
 constexpr const char* kLostSnapshotsNote = "snapshot_lost";
 // Has a line "RUN FIRST LAST" for each stretch of steps whose snapshots were all skipped.
 constexpr const char* kSkippedStepsNote = "snapshot_skipped_steps";
+// The same for snapshots that had been taken away when a server departed, and whose receipts may have gone with it.
+constexpr const char* kTakenStepsNote = "snapshot_taken_steps";
 // Is not empty while some files lie in one lab, because the others have refused their copies.
 constexpr const char* kRefusedCopiesNote = "snapshot_copies_refused";
 bool has_refused_copies(const pb::ClusterConfig& config);
@@ -41,6 +43,10 @@ std::string note_of_alerts(const std::map<RunId, std::string>& alerts);
 std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end);
 // The value of kSkippedStepsNote, with one more step.
 std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step);
+// The value of kTakenStepsNote, for these steps.
+std::string note_of_taken_steps(const PoolView& view, const std::map<RunId, std::set<Step>>& steps);
+// The selected run's own steps in that note.
+std::set<Step> noted_as_taken_away(const PoolView& view);
 
 // No honest note goes beyond this, since the snapshot of this step cannot have been written yet.
 Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run);

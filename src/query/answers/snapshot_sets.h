@@ -25,7 +25,7 @@ using ListedFile = pb::SnapshotFiles::File;
 // What the members have said of one run's snapshots.
 struct SnapshotListing {
   std::map<Step, std::vector<ListedFile>> files;
-  std::set<Step> taken_away;  // No file is left, but a finished file's receipt is, so the disk was not lost.
+  std::set<Step> taken_away;  // No file is left, but a finished file's receipt is or was, so no disk was lost.
   // The receipts that such files have left, under the files' names. Also those of steps that still have other files.
   std::map<Step, std::vector<ListedFile>> left_receipts;
   std::set<ServerId> silent;
