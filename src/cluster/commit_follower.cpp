@@ -51,6 +51,7 @@ void CommitFollower::publish() {
     status.plan = session()->plan();
     status.blocked_reason = session()->blocked_reason();
     if (session()->confirmed() && !parts_.pauses.may_have_missed_news()) status.last_heard = session()->last_heard();
+    status.recent_pause = parts_.pauses.recent_pause();
   }
   if (!parts_.disk.is_fit()) {
     status.blocked_reason.why = "this server has given up its work, as " + parts_.disk.why_unfit();

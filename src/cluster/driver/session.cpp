@@ -73,8 +73,11 @@ std::unique_ptr<RunSession> Session::make_run_session(uint32_t stint) {
 
 Instant Session::last_heard() const {
   if (!open()) return {};
-  const ServerId parent = active_->layouts().rbegin()->second->parent;
-  return parent == 0 ? parts_.context.now() : std::max(opened_, links_.last_heard(parent));
+  const Layout& layout = *active_->layouts().rbegin()->second;
+  if (layout.parent != 0) return std::max(opened_, links_.last_heard(layout.parent));
+  Instant heard = layout.children.empty() ? parts_.context.now() : opened_;
+  for (const ServerId child : layout.children) heard = std::max(heard, links_.last_heard(child));
+  return heard;
 }
 
 std::shared_ptr<const Plan> Session::plan() const {
