@@ -247,7 +247,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [The potentials of millions of particles take minutes (open)](bug-many-potentials-are-slow.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
-- [A new token got a 401 once](bug-new-token-got-a-401.md)
 - [A pool of three machines takes no file while one is down](bug-no-file-with-a-server-down.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)

@@ -33,6 +33,7 @@ The price is that a sound server which stands still for 2 s in those steps can e
 Dead links between servers that others can still hear are waited for as before, for up to 15 s in those first steps.
 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step [is found as quickly as any other](bugs/spin-before-the-first-commit.md).
+In a new run's first three steps no usual pace is known, so a spin looks like a long job and costs two minutes (`test_a_spin_in_a_first_step_is_found_in_time`). No fix was built: the other servers' times would be the only measure, and an unbalanced first step would then get sound servers left out.
 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
 

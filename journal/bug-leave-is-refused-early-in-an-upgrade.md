@@ -8,4 +8,7 @@
 
 **Why it is open.** To succeed, the command would have to count a copy that nobody has seen. Only the reason that it gives has been mended. Upgrade two more servers in different labs first, or stop the server with SIGTERM.
 
+A second look, at the code of 0.6, found no way to see such a copy. Its three tasks that touch stored snapshots (`list_files`, `give_piece` and `inherit`) all refuse a run that the configuration does not list,
+and listing the run again would bring a deleted run back (P145). So with one upgraded server left, `leave` cannot both succeed and keep P149.
+
 **The test.** tests/known_issues/test_leave_during_an_upgrade.py.

@@ -12,4 +12,6 @@ loses nothing, so we kept it. The guide and `submit --help` also promise this ve
 Two ways round were weighed. Repair could add the third copy later, but until then two lost disks would lose a confirmed run, which today they do not. The command could stay until
 the third machine is back, but that is the wait which was ruled out. Neither was built.
 
+No fix is possible within the promises. P242 says in so many words that `submit` "fails if fewer can take it", so any `submit` that succeeds here breaks it. P151 only forbids waiting.
+
 **The test.** `tests/known_issues/test_file_with_a_server_down.py`.

@@ -40,7 +40,7 @@ This is the release build of b5f19cae.
 **Every pool stopped at the first thinning of a history.** One branch kept a history's end beside it, and set it in `push`. Another made `thin` faster by no longer calling `push`. They merged without a conflict, and a thinned history then ended at step 0.
 Leaders refused their own appends, and servers denied committed steps. The fault was on the integration branch for a quarter of an hour, and 2fbafdf6 has the mend. An expected failure showed it first, because its message was read: such a test hides any new cause.
 
-**A new token got a 401 (P93).** With seed 307, four of 61 requests were refused just after their tokens had been issued. 22e72bf9 mended the likely cause, and the seed then passed. One more was refused at 734f7c98, which is [unexplained](bug-new-token-got-a-401.md).
+**A new token got a 401 (P93).** With seed 307, four of 61 requests were refused just after their tokens had been issued. 22e72bf9 mended the likely cause, and the seed then passed. One more was refused at 734f7c98, for [another reason](bugs/new-token-got-a-401.md).
 
 **A pin seemed to outlast its time (P62).** With seed 9801, a step was still stored 312 s after it had been pinned for 100 s. But the harness had taken 171 s to cut the power, and time does not pass in an outage.
 By the pins' numbers, which are the pool's clock, about 120 s had passed, and the check allows 200. The checker was left as it is.

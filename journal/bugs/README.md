@@ -481,6 +481,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Keys, tokens and clocks
 
+- [A former leader called a new token wrong, and accepted a revoked one](new-token-got-a-401.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)

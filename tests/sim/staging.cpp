@@ -882,6 +882,20 @@ class Stage : Actors {
     host->set_hang(Queue::compute, Runtime::Hang::none);
   }
 
+  void spin_in_a_first_step() {
+    await("commit a step", [&] { return run_.end() > 0; });
+    const std::shared_ptr<const Plan> plan = leader().view()->plan;
+    const auto is_a_followers = [&](const SlicePlan& slice) { return slice.owner != leader().id; };
+    const auto slice = std::ranges::find_if(plan->slices, is_a_followers);
+    if (slice == plan->slices.end()) return;
+    Host& host = *std::ranges::find(world.hosts, slice->owner, &Host::id);
+    const Instant began = world.timeline.now();
+    host.set_hang(Queue::compute, Runtime::Hang::spinning);
+    require(world.timeline.run(30s, [&] { return run_.end() > 10; }), "a spin holds up the first steps for {:.0f} s",
+            seconds(world.timeline.now() - began));
+    host.set_hang(Queue::compute, Runtime::Hang::none);
+  }
+
   void pause_a_worker() {
     require_promised_gap([](Host& host) { host.pause(); }, 2s);
   }
@@ -1776,6 +1790,7 @@ const std::map<std::string, Situation>& situations() {
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
       {"ceaseless-commands",
        {&Stage::change_runs_amid_commands, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"spin-in-a-first-step", {&Stage::spin_in_a_first_step, keep_true_time}},
       {"spin-as-an-epoch-opens", {&Stage::spin_as_an_epoch_opens, keep_true_time}},
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
