@@ -11,10 +11,29 @@ We restarted that pool with the change. Each server stood still for 2 s at first
 The pool took 4,000 runs and refused the next, but some commands failed for lack of an answer, and the main run all but stopped. The leader's loop was then getting 3 to 10% of a core, so the trial does not tell how a pool with cores of its own would do.
 A return on an empty disk was not tried in that state.
 
+A third flood, with an optimised build at a machine load of about 100, added 3,997 runs in under seven minutes. The lead changed six times meanwhile, each time in about half a second,
+because the leader's loop stood still for up to 0.7 s and its links seemed to stall. About two runs finished each second.
+
+**Elections are now small.** Every answer to a poll, and each epoch's first append, used to carry the last 12 commits of every run: about 8 MB for 4,000 finished runs.
+A question now has [a checksum of each resting run's last commits](../src/cluster/consensus/history_tails.h), and a server that agrees leaves the run out. Leaving them out is not safe by itself, since that server's history epoch would back another's false commits.
+So the candidate asks again about any run on which someone differs, and `tests/model/tails.pml` checks that. A newer configuration in an answer is abridged too.
+With 4,000 runs on which both agree, the runs take under 1 kB of an answer (`HistoryTailsTest`), and by calculation about 90 kB of the question. [A server that is far behind](bugs/needed-server-gets-all-commits-at-once.md) fetches its commits in pieces.
+
+**A restart and an empty disk.** The third flood's pool had 3,998 runs, of which 2,397 had finished their 30 steps. We started it with these changes, in an unoptimised build at a load of 100 to 160, and timed how long the main run took to make 20 more steps.
+
+| After | Seconds |
+|---|---|
+| A restart of all three servers | 57 |
+| The leader's death | 6 |
+| Its return, until all took part | 33 |
+| A return on an empty disk, until all took part | 60 |
+
+The last digests of 60 sampled runs were unchanged on the server that had lost its disk. But eleven epochs opened where four would do, and servers stood still for 3 to 5 s after their start.
+`test_four_thousand_runs_outlast_a_restart_and_an_empty_disk` repeats such a trial with `DRIFTWELL_LONG_TESTS`.
+
 **What is left to do.**
 
-- Repeat the trial on idle cores. No single function dominates: an append, a view and a join request each make several passes over all runs.
-- By reading, every answer to an election's poll, and each epoch's first append, carries the last 12 commits of every run, so that [disputes](../src/cluster/consensus/disputes.h) are found. That is about 8 MB for 4,000 finished runs, which slow links cannot carry in time.
-  A server cannot simply leave out the commits on which it agrees with the asker, since its history epoch would then back another server's false ones. A run that rests in the asker's committed configuration should need none, but that must go through `tests/model` first.
+- Repeat the trials on idle cores, and with thousands of long histories. No single function dominates: an append, a view and a join request each make several passes over all runs.
+- A server with an empty disk still gets all runs in one append, which goes to every server. Only the limit on runs bounds it. A join request names every run as well.
 
 **The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood. It runs only with `DRIFTWELL_LONG_TESTS`, and has not been run in that form.
