@@ -12,7 +12,7 @@ The pool took 4,000 runs and refused the next, but some commands failed for lack
 A return on an empty disk was not tried in that state.
 
 A third flood, with an optimised build at a machine load of about 100, added 3,997 runs in under seven minutes. The lead changed six times meanwhile, each time in about half a second,
-because the leader's loop stood still for up to 0.7 s and its links seemed to stall. About two runs finished each second.
+because the leader's loop stood still for up to 1 s and its links seemed to stall. About two runs finished each second.
 
 **Elections are now small.** Every answer to a poll, and each epoch's first append, used to carry the last 12 commits of every run: about 8 MB for 4,000 finished runs.
 A question now has [a checksum of each resting run's last commits](../src/cluster/consensus/history_tails.h), and a server that agrees leaves the run out. Leaving them out is not safe by itself, since that server's history epoch would back another's false commits.

@@ -70,6 +70,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [Snapshots that were due of false steps kept `revoke` from mending a run](due-snapshots-block-a-mend.md)
 - [A hostile leader's holds on single steps stayed until their run was deleted](invented-holds-outlast-a-revocation.md)
 - [A hostile leader could leave the pool's clock just short of its overflow](clock-near-its-overflow.md)
 - [Planted answers outlasted a revocation](answers-outlast-a-revocation.md)
@@ -482,6 +483,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 ## Keys, tokens and clocks
 
 - [A former leader called a new token wrong, and accepted a revoked one](new-token-got-a-401.md)
+- [An invitation that was written under a fast clock survived `revoke server`](invitation-from-the-future.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
