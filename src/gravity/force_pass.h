@@ -41,8 +41,10 @@ ForceUnits force_units(const Physics& physics);
 
 // The whole calculation in one process. The result is in the order of `particles`.
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles);
-// The same bits for only these particles, in the order of `chosen`. It spares most of the walk if they lie together.
-std::vector<Force> compute_forces(const Physics& physics, const Particles& particles, std::span<const uint32_t> chosen);
+// The same potentials for only these particles, in the order of `chosen`. It spares most of the walk if they lie
+// together. Potentials never cancel, so it makes no second walks, and its accelerations may miss the accuracy.
+std::vector<Force> compute_potentials(const Physics& physics, const Particles& particles,
+                                      std::span<const uint32_t> chosen);
 
 // For each physics version that this program has, a fingerprint of a small fixed force calculation. Servers that differ
 // in one must not work together.
@@ -185,7 +187,8 @@ bool audit(const Physics& physics, ByteView sample);
 // with hole substeps, its passes take the black holes for tracers, which `compute_forces` never does.
 class Gravity {
  public:
-  // Any thread may raise `has_mail`, and a turn of the walk then soon ends.
+  // Any thread may raise `has_mail`, and a turn of the walk then soon ends. Without it, a new Gravity that is given
+  // the same messages at the same points sends the same ones.
   explicit Gravity(const Physics& physics, const std::atomic<bool>* has_mail = nullptr);
   ~Gravity();
 
