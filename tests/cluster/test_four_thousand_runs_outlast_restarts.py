@@ -16,7 +16,7 @@ KEPT_STEPS = 10_000
 @pytest.mark.timeout(3600)
 @pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"), reason="it needs DRIFTWELL_LONG_TESTS=1")
 def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
-    with pool_of(tmp_path, "abc") as labs, ThreadPoolExecutor(3) as threads:
+    with pool_of(tmp_path, "abc") as labs, ThreadPoolExecutor(7) as threads:
         def step():
             return get_json(labs, "/v1/runs/main/status")["step"] or 0
 
@@ -29,7 +29,7 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
 
         def submit(suite):
             driftwell("submit", "--pool", labs.pool, "--ic", "plummer:n=10", "--dt", 2e-5, "--name", f"s{suite}",
-                      "--vary", "seed=1..1333", "--steps", 30, "--share", 0.1, timeout_s=3000)
+                      "--vary", "seed=1..129", "--steps", 30, "--share", 0.1, timeout_s=3000)
 
         def stages():
             return {run["id"]: run["stage"] for run in get_json(labs, "/v1/runs")["runs"]}
@@ -39,7 +39,7 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
 
         labs.operate("submit", "--ic", "plummer:n=10", "--dt", 1e-6, "--name", "main", "--keep-every", 1)
         wait_until(lambda: step() >= KEPT_STEPS, "a long history", 900)
-        list(threads.map(submit, range(3)))
+        list(threads.map(submit, range(31)))
         before = stages()
         finished = [run for run, stage in before.items() if stage == "finished"]
         assert len(before) == 4000 and finished
