@@ -11,4 +11,7 @@ An admission lapses after 10 s of silence. A newcomer that has lost its partner 
 
 **The tests.** `test_a_stopped_newcomer_lets_no_lab_get_half_of_the_votes` stops the partner before and after the two requests have overlapped. `VoteBalanceTest` has the timing.
 
+**A bug of the fix.** An independent tester (a model) found that a server which had once waited never joined, even with `--guest` or an invitation with `--servers`. The leader still remembered that it must wait.
+It now forgets that as soon as the rule no longer applies (`test_a_server_that_had_to_wait_joins_in_the_ways_that_the_refusal_names`).
+
 **The cost.** A partner that stops just after both were admitted costs one new epoch. Until then the survivor works without a vote. A leader of 0.6 does not apply the rule.

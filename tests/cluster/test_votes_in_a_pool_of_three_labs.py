@@ -40,3 +40,13 @@ def test_a_stopped_newcomer_lets_no_lab_get_half_of_the_votes(tmp_path, both_are
         assert sorted(labs.states()) == ["a", "b", "c"]
         labs.servers["b2"].start()
         labs.wait_for_members("a", "b", "c", "b2", "c2")
+
+
+@pytest.mark.parametrize("invitation_flags, server_flags", [(["--servers", 5], []), ([], ["--guest"])])
+def test_a_server_that_had_to_wait_joins_in_the_ways_that_the_refusal_names(tmp_path, invitation_flags, server_flags):
+    with pool_of(tmp_path, "abc") as labs:
+        waiting = labs.start("b2", tmp_path / "b.invitation")
+        time.sleep(5)
+        waiting.kill()
+        labs.start("b2", labs.invite("b", *invitation_flags), *server_flags)
+        labs.wait_for_members("a", "b", "c", "b2")

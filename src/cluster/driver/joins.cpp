@@ -117,8 +117,11 @@ std::optional<Duration> Joins::await_backlogs() {
 
 bool Joins::would_outvote(const pb::NodeStatus& node_status) {
   const pb::Server& server = node_status.server();
-  if (find_member(lead_.config(), id_of(server)) || !has_plain_invitation(node_status, context_.signatures))
+  if (server.is_guest() || find_member(lead_.config(), id_of(server)) ||
+      !has_plain_invitation(node_status, context_.signatures)) {
+    votes_.forget(id_of(server));
     return false;
+  }
   const VoteBalance::Verdict verdict = votes_.judge(lead_.config(), server, context_.now());
   if (verdict == VoteBalance::Verdict::refuse) {
     turn_away(id_of(server), node_status.incarnation(),

@@ -15,7 +15,6 @@ constexpr Duration kAsksWithin = std::chrono::seconds(10);  // A server that sti
 }  // namespace
 
 VoteBalance::Verdict VoteBalance::judge(const pb::ClusterConfig& config, const pb::Server& server, Instant now) {
-  if (server.is_guest()) return Verdict::admit;
   std::erase_if(newcomers_, [&](const auto& entry) {
     return find_member(config, entry.first) || now > entry.second.last_asked + kTimeToJoin;
   });

@@ -24,6 +24,8 @@ class VoteBalance {
   Verdict judge(const pb::ClusterConfig& config, const pb::Server& server, Instant now);
   // Takes back the admission of those that have fallen silent, and of those that needed their votes.
   void review(const pb::ClusterConfig& config, const Participants& participants, Instant now);
+  // The rule no longer applies to this server, which may have come back as a guest or with another invitation.
+  void forget(ServerId server) { newcomers_.erase(server); }
   bool must_wait(ServerId server) const { return newcomers_.contains(server) && !newcomers_.at(server).is_admitted; }
 
  private:
