@@ -180,6 +180,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`trust-disks` failed if the seeds had empty disks](trust-disks-through-an-empty-seed.md)
 - [A server that was absent at `trust-disks` undid what came after it](trust-disks-undone.md)
 - [Two live servers with one name stopped the run](two-servers-with-one-name.md)
+- [A server that had waited for its lab's votes never joined](waiting-newcomer-never-joined.md)
 - [The restored server could exit in place of the old one that woke](wrong-namesake-exits.md)
 
 ## Removing servers
@@ -284,11 +285,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The snapshots of a submitter's deleted runs counted as nothing](deleted-runs-snapshots-were-free.md)
 - [The snapshots of a deleted run were lost in ordinary upkeep](deleted-runs-snapshots-were-lost.md)
 - [`delete` ended a local pool, and deleted nothing](deletion-ended-a-local-pool.md)
+- [`delete` said nothing of the snapshots that were skipped while it waited](deletion-ignored-skipped-snapshots.md)
 - [`delete` failed if the run was replaced while it waited](deletion-lost-to-a-replacement.md)
 - [A download could mix files of two writings of one snapshot](download-mixed-two-writings.md)
 - [A lost snapshot of an earlier period was not missed](earlier-periods-snapshots-were-not-missed.md)
 - [A failed rename destroyed both the old and the new split snapshot](failed-rename-destroyed-a-split-snapshot.md)
 - [`driftwell_disk_free_bytes` counted snapshots as free](free-space-metric-ignored-snapshots.md)
+- [A guest's old files counted as copies of snapshots](guests-old-files-counted-as-copies.md)
 - [One hung server stopped all snapshots for 5 s a run](hung-server-stopped-snapshots.md)
 - [A hung `--snapshot-dir` blocked HDF5 answers, and held up the snapshots](hung-snapshot-folder-blocked-answers.md)
 - [`leave` made no second copies of snapshots](leave-made-no-second-copies-of-snapshots.md)
@@ -318,6 +321,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
 - [A submitter's tiny snapshots took forty times its `--disk`](tiny-snapshots-passed-a-submitters-disk.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
+- [One dead disk and a plain `delete` lost a snapshot](writer-died-before-its-file-was-copied.md)
 
 ## Commits and digests
 
@@ -567,12 +571,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
-- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
-- [Very far outliers got no kick](far-outliers-get-no-kick.md)
-- [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
-- [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
-- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
 - [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
+- [Very far outliers got no kick](far-outliers-get-no-kick.md)
+- [`force-check` blamed sound forces in the step before a branch](force-check-before-a-branch.md)
+- [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
+- [Forces that cancel below the rounding missed their accuracy](forces-below-the-rounding.md)
+- [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
 - [Forces that cancel missed their accuracy](forces-that-cancel.md)
 - [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)
@@ -581,15 +585,16 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A light body round a heavy one was refused](light-body-was-refused.md)
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
 - [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
-- [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [The cost of many potentials grew as the square of their number](many-potentials-are-slow.md)
-- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
+- [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
+- [`query field --points` misread a table that had not three columns](points-with-other-columns.md)
 - [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
 - [`energy` and `potential` were refused for two galaxies](potential-refused-for-two-galaxies.md)
 - [Pulls that cancelled inside the softening missed the accuracy, with no warning](pulls-that-cancel-inside-the-softening.md)
 - [`run --dir` waited for ever for steps that could not be recomputed](run-waits-for-steps-that-cannot-return.md)
+- [A sharp external core gave a time step that was far too long, or far too short](sharp-external-cores-misjudged-the-step.md)
 - [A softening of over 2^64 grid steps was silently narrowed](softening-wider-than-the-forces-hold.md)
 - [Substeps hid a time step that was too coarse](substeps-hid-a-coarse-step.md)
 - [Forces missed their accuracy in thin discs](thin-discs-missed-the-accuracy.md)

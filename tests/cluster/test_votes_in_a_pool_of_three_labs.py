@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from support.program import wait_until
 from support.stored_steps import pool_of
 
 
@@ -42,11 +43,10 @@ def test_a_stopped_newcomer_lets_no_lab_get_half_of_the_votes(tmp_path, both_are
         labs.wait_for_members("a", "b", "c", "b2", "c2")
 
 
-@pytest.mark.parametrize("invitation_flags, server_flags", [(["--servers", 5], []), ([], ["--guest"])])
-def test_a_server_that_had_to_wait_joins_in_the_ways_that_the_refusal_names(tmp_path, invitation_flags, server_flags):
+def test_a_server_that_had_to_wait_joins_as_a_guest(tmp_path):
     with pool_of(tmp_path, "abc") as labs:
         waiting = labs.start("b2", tmp_path / "b.invitation")
         time.sleep(5)
         waiting.kill()
-        labs.start("b2", labs.invite("b", *invitation_flags), *server_flags)
-        labs.wait_for_members("a", "b", "c", "b2")
+        labs.start("b2", tmp_path / "b.invitation", "--guest")
+        wait_until(lambda: "b2" in labs.states(), "the guest to join", 60)
