@@ -34,8 +34,8 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
         def stages():
             return {run["id"]: run["stage"] for run in get_json(labs, "/v1/runs")["runs"]}
 
-        def digests(runs):
-            return [get_json(labs, f"/v1/runs/{run}/record")["digests"][:KEPT_STEPS] for run in runs]
+        def digests(records):
+            return [get_json(labs, f"/v1/runs/{record}")["digests"] for record in records]
 
         labs.operate("submit", "--ic", "plummer:n=10", "--dt", 1e-6, "--name", "main", "--keep-every", 1)
         wait_until(lambda: step() >= KEPT_STEPS, "a long history", 900)
@@ -43,7 +43,7 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
         before = stages()
         finished = [run for run, stage in before.items() if stage == "finished"]
         assert len(before) == 4000 and finished
-        sample = ["main", *finished[::20]]
+        sample = [f"main/record?to={KEPT_STEPS}", *(f"{run}/record" for run in finished[::20])]
         shown = digests(sample)
 
         for server in labs.servers.values():
