@@ -29,7 +29,7 @@ With 4,000 runs on which both agree, the runs take under 1 kB of an answer (`His
 | A return on an empty disk, until all took part | 60 |
 
 The last digests of 60 sampled runs were unchanged on the server that had lost its disk. But eleven epochs opened where four would do, and servers stood still for 3 to 5 s after their start.
-`test_four_thousand_runs_outlast_a_restart_and_an_empty_disk` repeats such a trial with `DRIFTWELL_LONG_TESTS`.
+`test_four_thousand_runs_outlast_a_restart_and_an_empty_disk` is meant to repeat such a trial. It runs only with `DRIFTWELL_LONG_TESTS`, and has never passed.
 
 **What is left to do.**
 

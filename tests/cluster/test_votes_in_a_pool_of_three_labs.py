@@ -50,3 +50,13 @@ def test_a_server_that_had_to_wait_joins_as_a_guest(tmp_path):
         waiting.kill()
         labs.start("b2", tmp_path / "b.invitation", "--guest")
         wait_until(lambda: "b2" in labs.states(), "the guest to join", 60)
+
+
+@pytest.mark.parametrize("invitation_flags, server_flags", [(["--servers", 5], []), ([], ["--guest"])])
+def test_a_server_that_had_to_wait_joins_with_a_new_invitation(tmp_path, invitation_flags, server_flags):
+    with pool_of(tmp_path, "abc") as labs:
+        waiting = labs.start("b2", tmp_path / "b.invitation")
+        time.sleep(5)
+        waiting.kill()
+        labs.start("b2", labs.invite("b", *invitation_flags), *server_flags)
+        labs.wait_for_members("a", "b", "c", "b2")
