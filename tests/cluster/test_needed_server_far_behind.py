@@ -2,31 +2,28 @@
 
 import os
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
 from support.consortium import PEER_PORT
+from support.own_network import run_in_own_network, shell
 from support.program import wait_until
 from support.stored_steps import pool_of
 
 STEPS = int(os.environ.get("DRIFTWELL_MISSED_STEPS", 3000))
+SLOW_CLASS = ["tc qdisc add dev lo root handle 1: htb",
+              "tc class add dev lo parent 1: classid 1:1 htb rate 10gbit quantum 60000",
+              "tc qdisc add dev lo parent 1:1 tbf rate 500kbit burst 8k latency 50ms"]
 
 
 def slow_down_the_servers_link():
-    commands = ["tc qdisc add dev lo root handle 1: htb",
-                "tc class add dev lo parent 1: classid 1:1 htb rate 10gbit quantum 60000",
-                "tc qdisc add dev lo parent 1:1 tbf rate 500kbit burst 8k latency 50ms"]
-    commands += [f"tc filter add dev lo parent 1: protocol ip u32 match ip {end} {PEER_PORT} 0xffff flowid 1:1"
-                 for end in ("sport", "dport")]
-    subprocess.run(" && ".join(commands), shell=True, check=True)
+    shell(*(f"tc filter add dev lo parent 1: protocol ip u32 match ip {end} {PEER_PORT} 0xffff flowid 1:1"
+            for end in ("sport", "dport")))
 
 
 def go_on_with_a_server_that_is_far_behind(folder):
-    """Runs in a network of its own."""
-    subprocess.run("ip link set lo up mtu 1500", shell=True, check=True)
     with pool_of(folder, "abc") as labs:
         labs.servers["c"].signal(signal.SIGSTOP)  # After a restart, its vote would not suffice.
         labs.operate("submit", "--ic", "plummer:n=10", "--dt", 1e-6, "--keep-every", 1)
@@ -41,12 +38,7 @@ def go_on_with_a_server_that_is_far_behind(folder):
 
 @pytest.mark.timeout(300 + STEPS // 8)
 def test_a_needed_server_catches_up_over_a_slow_link(tmp_path):
-    probe = "unshare --net tc qdisc add dev lo root handle 1: htb"
-    if subprocess.run(probe, shell=True, capture_output=True).returncode:
-        pytest.skip("shaping traffic needs root and tc")
-    tests = str(Path(__file__).resolve().parents[1])
-    subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": tests},
-                   check=True)
+    run_in_own_network(SLOW_CLASS, __file__, tmp_path)
 
 
 if __name__ == "__main__":
