@@ -503,6 +503,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Keys, tokens and clocks
 
+- [A former leader called a new token wrong, and accepted a revoked one](new-token-got-a-401.md)
 - [An invitation that was written under a fast clock survived `revoke server`](invitation-from-the-future.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
