@@ -37,11 +37,17 @@ TEST_F(AnswerMemoryTest, ALargeAnswerGetsOnlyWhatTheRunsLeave) {
   EXPECT_EQ(status_for(101), 503);
 }
 
-TEST_F(AnswerMemoryTest, ALargeAnswerDisplacesCachesAndHoldsUpOnlyOtherLargeOnes) {
+TEST_F(AnswerMemoryTest, ALargeAnswerDisplacesCachesAndHoldsUpOnlyThoseThatDoNotFitBesideIt) {
   const uint64_t for_caches = account.room_for(MemoryUse::queries);
   Admission::Ticket large = memory.claim("ada", 300 * kMegabyte, impatient);
   EXPECT_EQ(account.room_for(MemoryUse::queries), for_caches - 300 * kMegabyte);
   EXPECT_NE(memory.claim("bob", 20 * kMegabyte, impatient), nullptr);
+  EXPECT_NE(memory.claim("ada", 2 * kMegabyte, impatient), nullptr);
+  EXPECT_NE(memory.claim("bob", 30 * kMegabyte, impatient), nullptr);
+  MemoryAccount::Claim particles(account, MemoryUse::particles);
+  particles.set(380 * kMegabyte);
+  EXPECT_NE(memory.claim("bob", 20 * kMegabyte, impatient), nullptr);
+  EXPECT_THROW(memory.claim("ada", 20 * kMegabyte, impatient), ClientGone);
   EXPECT_THROW(memory.claim("bob", 30 * kMegabyte, impatient), ClientGone);
   large.reset();
   EXPECT_EQ(account.room_for(MemoryUse::queries), for_caches);
