@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <chrono>
+
 namespace driftwell {
 namespace {
 
@@ -52,6 +54,22 @@ TEST_F(MemoryAccountTest, AServerThatLosesItsParticlesGivesTheMemoryBack) {
   ASSERT_TRUE(account.measured(1100 * kMB, kLimit));
   account.trimmed(100 * kMB);
   EXPECT_FALSE(account.measured(100 * kMB, kLimit));
+}
+
+TEST_F(MemoryAccountTest, AMoveWaitsBrieflyAndOnceForCachesThatAreInItsWay) {
+  account.measured(0, kLimit);
+  queries.set(2000 * kMB);
+  run.set(1400 * kMB);
+  EXPECT_FALSE(account.must_make_way(MemoryUse::queries));
+  run.set(2000 * kMB);
+  EXPECT_TRUE(account.must_make_way(MemoryUse::queries));
+  const auto began = std::chrono::steady_clock::now();
+  for (int slice = 0; slice < 100; ++slice) run.await_room();
+  const auto waited = std::chrono::steady_clock::now() - began;
+  EXPECT_GE(waited, std::chrono::milliseconds(200));
+  EXPECT_LT(waited, std::chrono::seconds(20));
+  queries.set(queries.room());
+  EXPECT_FALSE(account.must_make_way(MemoryUse::queries));
 }
 
 }  // namespace

@@ -188,5 +188,37 @@ TEST_F(SchedulerTest, DropsWorkThatNobodyWants) {
   EXPECT_EQ(scheduler.delay(WorkClass::wide), Duration{});
 }
 
+TEST_F(SchedulerTest, LargePiecesTakeTurnsIfTheMemoryIsShortAndSmallOnesPass) {
+  constexpr uint64_t kLimit = 1'000'000'000;
+  MemoryAccount account;
+  account.measured(0, kLimit);
+  QueryScheduler limited(clock, executor, 1, 0.1, account);
+  executor.job_time = 1s;
+  const auto submit_all = [&] {
+    finished.clear();
+    for (const auto& [name, work_class] : {std::pair("wide", WorkClass::wide),
+                                           {"wide", WorkClass::wide},
+                                           {"indexing", WorkClass::indexing},
+                                           {"small", WorkClass::small}}) {
+      limited.submit({.work_class = work_class,
+                      .memory_bytes = work_class == WorkClass::small ? 1000 : kLimit / 10,
+                      .run = [] { return 0; },
+                      .done = [this, done = name] { finished.emplace_back(done); }});
+    }
+    clock.run(1500ms);
+  };
+  submit_all();
+  EXPECT_EQ(finished.size(), 3U);
+  clock.run(1s);
+
+  MemoryAccount::Claim particles(account, MemoryUse::particles);
+  particles.set(kLimit / 4 * 3);
+  submit_all();
+  EXPECT_EQ(account.claimed(MemoryUse::work), kLimit / 10);
+  clock.run(2s);
+  EXPECT_EQ(finished, (std::vector<std::string>{"wide", "small", "indexing", "wide"}));
+  EXPECT_EQ(account.claimed(MemoryUse::work), 0U);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -1,9 +1,12 @@
 """The largest run that a pool accepts stays within its servers' --memory, as the kernel counts it."""
 
+import contextlib
 import re
 import resource
+import signal
 from pathlib import Path
 
+from floods import Flood, Flooding, id_list
 from support.program import TIMEOUT_S, wait_until
 from support.stored_steps import get_json, pool_of, status_of
 
@@ -49,6 +52,43 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
             wait_until(lambda: (status_of(labs)["step"] or 0) >= goal, "eight more steps", 3 * TIMEOUT_S)
             if name:
                 labs.servers[name].kill()
+        assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
+
+
+def test_a_large_move_beside_large_answers_stays_within_the_limit(tmp_path):
+    queries = [Flood("/v1/steps/latest/particles?sphere=0,0,0,1000.{n}", 4),
+               Flood("/v1/steps/latest/nearest?count=100000&centre=0,0,0.{n}", 4),
+               Flood("/v1/steps/newest/sums?sphere=0,0,0,1000.{n}", 4, id_list(100_000))]
+    with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
+        labs.operate("submit", "--ic", f"merger:n={3 * ROOM - 100}", "--accuracy", 0.01)
+        tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
+        labs.advance(1)
+        for query, token in zip(queries, tokens):
+            for name in "abc":
+                stack.enter_context(Flooding(query, labs.host(name), token))
+        for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
+            labs.advance(5)
+            labs.servers[name].signal(fault)
+        labs.advance(5)
+        peak = max(peak_bytes(labs.servers[name]) for name in "abc")
+        assert peak <= MEMORY
+
+
+def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_the_limit(tmp_path):
+    queries = [Flood("/v1/steps/newest/groups?min_count={n}", 3),
+               Flood("/v1/steps/newest/projection?pixels=900&format=npy&width=9.{n}", 4),
+               Flood("/v1/steps/newest/field", 3, ",".join(f"{x / 1000},0,1" for x in range(5000)).encode())]
+    with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
+        labs.operate("submit", "--ic", f"merger:n={5 * ROOM // 2}", "--accuracy", 0.01, "--balance", "fixed")
+        tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
+        labs.advance(1)
+        for query, token in zip(queries, tokens):
+            for name in "abc":
+                stack.enter_context(Flooding(query, labs.host(name), token))
+        for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
+            labs.advance(10)
+            labs.servers[name].signal(fault)
+        labs.advance(10)
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import socket
 import ssl
 import threading
@@ -51,6 +52,14 @@ def test_the_operators_command_certifies_a_servers_own_host_and_no_other(tmp_pat
 
         labs.servers["d"].kill()
         labs.servers["d"].start()
+        assert is_accepted(labs, labs.host("d"), port)
+
+
+def test_a_copy_of_the_folder_from_before_the_invitation_certifies_the_host_too(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        copy = shutil.copytree(labs.pool, tmp_path / "backup")
+        port = start_with_https(labs, "d", labs.invite("west"))
+        driftwell("token", "--pool", copy, "ada")
         assert is_accepted(labs, labs.host("d"), port)
 
 

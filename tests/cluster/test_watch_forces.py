@@ -8,7 +8,7 @@ import pytest
 
 from support import program
 from support.consortium import Consortium
-from support.program import BINARY, FAULTY_BINARY, evolve_digests, json_lines, wait_until
+from support.program import BINARY, FAULTY_BINARY, TIMEOUT_S, evolve_digests, json_lines, wait_until
 from support.runs import Runs
 from support.snapshot_copies import OLD, needs_0_6
 from support.stored_steps import alerts_of_faults, get_json, status_of, wait_for_step
@@ -122,6 +122,21 @@ def test_a_wrong_step_that_names_no_lab_gets_an_alert_until_a_check_succeeds(tmp
         compute("sound")
         labs.operate("watch-forces", "--checks", 1)
         assert status_of(labs)["alerts"] == []
+
+
+def test_a_run_with_substeps_that_is_too_large_for_the_operators_machine_gets_an_alert(start_pool):
+    # In a namespace of its own, the command finds a control group with 1 MB.
+    limit = ("mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory"
+             " && echo 1000000 > memory.max && cp memory.max memory")
+    on_a_small_machine = ["unshare", "--mount", "sh", "-c", f'({limit}) && exec "$@"', "-"]
+    if subprocess.run([*on_a_small_machine, "true"], capture_output=True).returncode != 0:
+        pytest.skip("this needs the right to make a mount namespace")
+    runs = Runs(start_pool("--ic", "plummer:n=3000", "--substeps", 2, "--steps", 3, "--keep-every", 1, "--stay"))
+    runs.pool.wait_for_step(3)
+    command = [BINARY, "watch-forces", "--pool", runs.pool.dir, "--interval", "0.1", "--checks", "2"]
+    assert subprocess.run([*on_a_small_machine, *command], timeout=TIMEOUT_S).returncode == 1
+    [alert] = wait_until(lambda: [each for each in runs.get(None, "status")["alerts"] if "cannot be checked" in each], "the alert")
+    assert "3000 particles do not fit" in alert
 
 
 def test_the_step_before_a_branch_is_checked_with_its_parents_substeps(start_pool):

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/access_routes.h"
+#include "api/admin_routes.h"
 #include "cli/admin/in_parallel.h"
 #include "cli/admin/remote_pool.h"
 #include "platform/proto_json.h"
@@ -32,6 +33,20 @@ std::set<std::string> hosts_claimed_by(const pb::AccessReport::Member& member) {
     spdlog::debug("{}: {}", member.name(), error.what());
   }
   return hosts;
+}
+
+std::set<std::string> labs_enrolled_without_hosts(const HttpClient& server, const pb::OperatorKey& key) try {
+  const auto config =
+      from_json<pb::ClusterConfig>(expect_success(server.get(http_target(kConfigPath, {{"run", "none"}}))).body);
+  const Bytes pool_key = public_key_in_certificate(key.pool_certificate());
+  std::set<std::string> labs;
+  for (const std::string& certificate : config.lab_certificates()) {
+    if (const LabIdentity lab = verify_lab_certificate(pool_key, certificate); lab.has_no_hosts) labs.insert(lab.name);
+  }
+  return labs;
+} catch (const Error& error) {
+  spdlog::debug("the labs' certificates are not known: {}", error.what());
+  return {};
 }
 
 }  // namespace
@@ -139,11 +154,14 @@ void HostCertifier::certify(const std::string& url) try { certify_if_needed(url)
 }
 
 void HostCertifier::certify_newcomers(const std::string& listed_at) try {
-  const std::set<std::string> labs = folder_.labs_without_hosts();
-  if (labs.empty()) return;
   std::vector<Member> members = members_in(client(listed_at).get(kAccessPath));
-  std::erase_if(members,
-                [&](const Member& each) { return !labs.contains(each.lab()) || !each.url().starts_with("https://"); });
+  std::erase_if(members, [](const Member& each) { return !each.url().starts_with("https://"); });
+  std::set<std::string> labs = folder_.labs_without_hosts();
+  const auto has_hosts = [&](const Member& each) { return !labs.contains(each.lab()); };
+  // The folder may be a copy from before an invitation.
+  if (std::ranges::any_of(members, has_hosts))
+    labs.merge(labs_enrolled_without_hosts(client(listed_at), folder_.key()));
+  std::erase_if(members, has_hosts);
   in_parallel(members.size(), [&](size_t i) {
     const std::string& url = members[i].url();
     try {

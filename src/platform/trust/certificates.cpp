@@ -214,6 +214,8 @@ Bytes sign_with(EVP_PKEY* signer, ByteView message) {
 
 Bytes fingerprint_of_key(ByteView public_key) { return sha256(public_key).substr(0, kFingerprintBytes); }
 
+bool has_no_hosts(X509* lab) { return subject_field(lab, NID_organizationalUnitName) == kNoHostsMark; }
+
 ByteView key_bytes(const X509* certificate) {
   const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
   return {reinterpret_cast<const char*>(key->data), static_cast<size_t>(key->length)};
@@ -374,9 +376,7 @@ std::string make_host_certificate(const Signer& pool, const std::string& chain, 
   return issue(pool, X509_get0_pubkey(lab.get()), request);
 }
 
-bool awaits_host_certificate(const std::string& chain) {
-  return subject_field(lab_certificate_in(chain).get(), NID_organizationalUnitName) == kNoHostsMark;
-}
+bool awaits_host_certificate(const std::string& chain) { return has_no_hosts(lab_certificate_in(chain).get()); }
 
 bool names_host(const std::string& chain, const std::string& host) {
   const Certificate first = read_certificate(reader(chain).get());
@@ -427,8 +427,12 @@ LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& 
   ERR_clear_error();
   std::string name = subject_field(lab.get(), NID_organizationName);  // The pool's own certificate has none.
   if (!is_signed || name.empty()) throw DataError("the pool's key has not signed a lab's certificate");
-  return {std::move(name), encode_public_key(X509_get0_pubkey(lab.get())), max_servers_of(lab.get()),
-          deadline_of(lab.get()), date_of_invitation(lab.get())};
+  return {std::move(name),
+          encode_public_key(X509_get0_pubkey(lab.get())),
+          max_servers_of(lab.get()),
+          deadline_of(lab.get()),
+          date_of_invitation(lab.get()),
+          has_no_hosts(lab.get())};
 }
 
 int overlook_harmless_dates(int is_valid, X509_STORE_CTX* check) {

@@ -77,6 +77,7 @@ struct LabIdentity {
   uint32_t max_servers = kAnyNumberOfServers;
   WallTime join_by = WallTime::max();
   uint64_t invited_us = 0;  // Since 1970. Versions before 0.6 did not note it.
+  bool has_no_hosts = false;
 };
 // Throws DataError unless the pool's key has signed this as a lab's certificate. Its dates play no part.
 LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& certificate);

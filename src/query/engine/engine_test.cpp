@@ -481,5 +481,26 @@ TEST(Latest, KeepsItsPromiseWithAsFewStepsAsItCan) {
   EXPECT_LE(steps.size(), 11U) << "each step takes room, so it must not move more often than the promise needs";
 }
 
+TEST(QueryEngine, HoldersKeepNoMoreLongListsThanTheyHaveMemoryFor) {
+  constexpr uint64_t kLimit = 4'000'000;
+  constexpr size_t kServers = 3;
+  TestEngines pool(kServers, kParticles);
+  const StepMaps maps = pool.locate(0, 0).value();
+  pb::QueryTask task = sums_task();
+  for (uint64_t id = 0; id < 20'000; ++id) task.mutable_selection()->add_ids(id);
+  MemoryAccount& account = MemoryAccount::of_process();
+  account.measured(0, kLimit);
+  for (size_t server = 0; server < kServers; ++server) pool.hosts[server].executor.job_time = 200ms;
+  for (int query = 0; query < 40; ++query)
+    pool.hosts[0].engine.scan({maps, task, parts_touched(maps, task.selection())}, [](const auto&) {}).detach();
+  pool.run(150ms);
+  EXPECT_GT(account.claimed(MemoryUse::work), 0U);
+  EXPECT_LE(account.claimed(MemoryUse::work), kServers * kLimit);
+  for (size_t server = 0; server < kServers; ++server) pool.hosts[server].executor.job_time = 1ms;
+  pool.run(30s);
+  EXPECT_TRUE(pool.scan(0, 0, task));
+  account.measured(0, 0);
+}
+
 }  // namespace
 }  // namespace driftwell
