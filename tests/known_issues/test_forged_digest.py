@@ -5,8 +5,8 @@ import h5py
 from support.known_issue import known_issue
 from support.program import driftwell, json_lines
 
-POSITION_UNIT, VELOCITY_UNIT = 2 ** -15, 2 ** -31
-# Two values of x and vx on that grid. They are about 19 kpc and 384 km/s, and 108 kpc and 103 km/s.
+POSITION_UNIT, VELOCITY_UNIT = 2 ** -15, 2 ** -30
+# Two values of x and vx on that grid. They are about 19 kpc and 768 km/s, and 108 kpc and 207 km/s.
 COLLISION = (607605, 824224373319), (3555170, 222235615998)
 
 
