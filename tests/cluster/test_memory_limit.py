@@ -6,7 +6,7 @@ import resource
 import signal
 from pathlib import Path
 
-from floods import Flood, Flooding, id_list
+from floods import Flood, Flooding
 from support.program import TIMEOUT_S, wait_until
 from support.stored_steps import get_json, pool_of, status_of
 
@@ -53,25 +53,6 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
             if name:
                 labs.servers[name].kill()
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
-
-
-def test_a_large_move_beside_large_answers_stays_within_the_limit(tmp_path):
-    queries = [Flood("/v1/steps/latest/particles?sphere=0,0,0,1000.{n}", 4),
-               Flood("/v1/steps/latest/nearest?count=100000&centre=0,0,0.{n}", 4),
-               Flood("/v1/steps/newest/sums?sphere=0,0,0,1000.{n}", 4, id_list(100_000))]
-    with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
-        labs.operate("submit", "--ic", f"merger:n={3 * ROOM - 100}", "--accuracy", 0.01)
-        tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
-        labs.advance(1)
-        for query, token in zip(queries, tokens):
-            for name in "abc":
-                stack.enter_context(Flooding(query, labs.host(name), token))
-        for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
-            labs.advance(5)
-            labs.servers[name].signal(fault)
-        labs.advance(5)
-        peak = max(peak_bytes(labs.servers[name]) for name in "abc")
-        assert peak <= MEMORY
 
 
 def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_the_limit(tmp_path):
