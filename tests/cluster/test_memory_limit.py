@@ -2,8 +2,9 @@
 
 import contextlib
 import re
-import resource
 import signal
+import threading
+import time
 from pathlib import Path
 
 from floods import Flood, Flooding
@@ -26,9 +27,15 @@ def peak_bytes(server):
 
 
 def enforce(server, limit):
-    """Has the kernel refuse allocations beyond the limit. It also counts the threads' untouched stacks, so they are added."""
-    memory = memory_of(server)
-    resource.prlimit(server.pid, resource.RLIMIT_DATA, (limit + memory["VmData"] - memory["RssAnon"],) * 2)
+    """Kills the server once it has held more than the limit, as a control group would."""
+    def watch():
+        with contextlib.suppress(OSError, KeyError):  # The server has ended.
+            while peak_bytes(server) <= limit:
+                time.sleep(0.05)
+            print(f"{server.name} is killed, since it has held {peak_bytes(server)} bytes")
+            server.signal(signal.SIGKILL)
+
+    threading.Thread(target=watch, daemon=True).start()
 
 
 def test_the_largest_run_stays_within_the_limit(tmp_path):
