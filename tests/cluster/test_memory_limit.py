@@ -67,6 +67,8 @@ def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_
                Flood("/v1/steps/newest/projection?pixels=900&format=npy&width=9.{n}", 4),
                Flood("/v1/steps/newest/field", 3, ",".join(f"{x / 1000},0,1" for x in range(5000)).encode())]
     with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
+        for server in labs.servers.values():
+            enforce(server, MEMORY)
         labs.operate("submit", "--ic", f"merger:n={5 * ROOM // 2}", "--accuracy", 0.01, "--balance", "fixed")
         tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
         labs.advance(1)
