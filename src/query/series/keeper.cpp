@@ -316,7 +316,7 @@ SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Want
   return progress;
 }
 
-// Returns nothing if the server is silent, out of touch, or has yet to learn of the series.
+// Returns nothing if the server is silent, out of touch, or does not have this order of the series.
 std::optional<pb::SeriesRows> SeriesKeeper::call(ServerId server, SeriesId id, const Bytes& held) try {
   const ViewPtr view = pool_.watch.view();
   pb::SeriesRows request;
@@ -326,7 +326,10 @@ std::optional<pb::SeriesRows> SeriesKeeper::call(ServerId server, SeriesId id, c
   Cancellation never;
   const SharedBytes response =
       pool_.engine.call(server, pb::METHOD_SERIES_ROWS, share(request.SerializeAsString()), kCallTimeout, never);
-  return response ? std::optional(parse<pb::SeriesRows>(*response)) : std::nullopt;
+  if (!response) return std::nullopt;
+  auto rows = parse<pb::SeriesRows>(*response);
+  if (rows.has_order() && rows.order() != orders_.find(id).state.order()) return std::nullopt;
+  return rows;
 } catch (const Error&) {
   return std::nullopt;
 }
@@ -357,6 +360,7 @@ pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
   const std::shared_ptr<RowFile> rows = rows_of(order);
   pb::SeriesRows response;
   response.set_revocations(rows->salt());
+  response.set_order(rows->series() - request.id());
   response.set_held(rows->held());
   uint64_t bytes = 0;
   for (uint32_t row = 0; !request.held().empty() && row < order.definition->rows() && bytes < kBytesInACall; ++row) {
@@ -373,20 +377,24 @@ pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
 fs::path SeriesKeeper::path_of(SeriesId id) const { return folder_ / (series_id_text(id) + ".rows"); }
 
 // Nothing checks another server's part in a row, so no row outlasts a revocation or a failed audit.
-std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& order) {
-  const SeriesId id = order.state.id();
+// Nor does it outlast its order, since a series is deleted and ordered again to have it computed anew.
+std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
+  const SeriesId id = asked.state.id();
   const std::lock_guard opening(opening_);
+  const SeriesOrder newest = orders_.find(id);
+  const SeriesOrder& order = newest.definition ? newest : asked;
+  const uint64_t series = id + order.state.order();
   const uint64_t revocations = distrust_checksum(*pool_.watch.trusted_view()->config);
   std::unique_lock lock(mutex_);
   copies_[id].used = pool_.watch.now();
   std::shared_ptr<RowFile> rows = copies_[id].rows;
-  if (rows && rows->salt() == revocations) return rows;
+  if (rows && rows->salt() == revocations && rows->series() == series) return rows;
   lock.unlock();
   std::error_code ignored;
   if (rows) fs::remove(path_of(id), ignored);  // Whoever still uses the old rows keeps their file.
   rows = std::make_shared<RowFile>(
       path_of(id), order.definition->rows(), revocations,
-      RowFile::Subject{.series = id, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
+      RowFile::Subject{.series = series, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
   lock.lock();
   return copies_[id].rows = rows;
 }

@@ -143,6 +143,7 @@ bool OrderBook::take(const pb::SeriesOrder& order, bool is_on_disk) {
   SeriesOrder known = find(id);
   if (!is_later(order.state(), known.state)) return true;
   if (is_covered_by(*deletions(), order.state())) return order.state().stage() == State::DELETED;
+  known.has_named_rows |= order.state().order() > known.state.order();
   known.state = order.state();
   if (known.state.stage() == State::DELETED) {
     known.definition = nullptr;

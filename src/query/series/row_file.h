@@ -21,7 +21,7 @@ uint32_t count_rows(ByteView rows);
 class RowFile {
  public:
   struct Subject {
-    uint64_t series = 0;
+    uint64_t series = 0;          // It differs for each order of a series.
     bool may_be_unnamed = false;  // Releases up to 0.6 left the series out of a row's checksum.
   };
   // Keeps what is intact of an earlier file, up to its first flaw. Rows count only with the `salt` and the series that
@@ -32,6 +32,7 @@ class RowFile {
   void reload();
 
   uint64_t salt() const { return salt_; }
+  uint64_t series() const { return subject_.series; }
   Bytes held() const;
   bool has(uint32_t row) const;
   bool is_whole() const;
