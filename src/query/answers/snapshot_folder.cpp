@@ -233,7 +233,11 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
   if (task.is_mending() ? !is_to_be_mended(run, step, begin_receipt(task, 0, {}).layout())
                         : !is_to_be_written(run, step))
     return;
-  StepReader reader(pool_, run, std::to_string(task.version().step()), {kSnapshotUser});
+  const ViewPtr view = pool_.watch.view();
+  const pb::Run* stored_in = find_run(*view->config, task.version().run());
+  const bool is_frame = stored_in && stored_in->replay().has_first_frame() && stored_in->last_step() != step.value;
+  StepReader reader(pool_, run, std::to_string(step.value), {kSnapshotUser},
+                    is_frame ? StepReader::Purpose::passing : StepReader::Purpose::reading);
   reader.set_urgency(pb::QueryTask::BULK);
   reader.restrict_to(task.version(), task.shares(static_cast<int>(number->second)));
   check_snapshot_task(task, reader.map());

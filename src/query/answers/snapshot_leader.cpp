@@ -30,6 +30,30 @@ constexpr Duration kMendingPoll = 500ms;
 constexpr Duration kAfterVainMending = 10min;
 constexpr auto kAfterFailure = 2s;
 constexpr int kRounds = 4;
+// Beside this much computing, the time to begin a replay hardly counts.
+constexpr std::chrono::duration<double> kLongestStretch = 4 * kTimeToBeginAReplay;
+constexpr int kMostSnapshotsOfAStretch = 16;
+
+// A stretch that runs backward numbers its steps otherwise, and the writers could not name their files.
+bool is_only_in_a_stretch(const PoolView& view, Step step) {
+  if (view.is_held(step) || find_replay(*view.config, view.selected, step)) return false;
+  const pb::Run* stretch = find_stretch(*view.config, view.selected, step);
+  return stretch && stretch->replay().stage() == pb::Replay::FINISHED && step_in_replay(*stretch, step) == step;
+}
+
+// The last of the overdue steps that one replay should pass after this one.
+Step end_of_stretch(const PoolView& view, Step due) {
+  Step last = due;
+  for (int count = 1; count < kMostSnapshotsOfAStretch; ++count) {
+    const Step next = first_due_from(view.run(), last.value + 1);
+    if (next >= end_of_snapshots(view, view.run()) || view.is_held(next) ||
+        find_replay(*view.config, view.selected, next))
+      break;
+    if (static_cast<double>(steps_between(due, next)) * seconds_a_step(view.history()) > kLongestStretch.count()) break;
+    last = next;
+  }
+  return last;
+}
 
 // The runs take turns, so that one with a long backlog, or with a step that cannot be read, holds up no other.
 const pb::Run& next_pending_run(const PoolView& view, RunId last) {
@@ -141,8 +165,11 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   last_served_ = run.id();
   Writing& writing = writing_[run.id()];
   SnapshotCensus census = SnapshotCensus::noted_in(*pool_.watch.view()->config);
+  const bool reads_frame =
+      is_only_in_a_stretch(view.for_run(run.id()), due) && std::exchange(writing.last_frame, due) != due;
   try {
-    write_step({run.id(), due}, false, writing.failures_in_a_row);
+    write_step({run.id(), due}, reads_frame ? StepReader::Purpose::passing : StepReader::Purpose::reading, false,
+               writing.failures_in_a_row);
     writing.lacks_room = false;
     // Another member may have had some files replaced, and a writer may die before its file has been copied.
     const PoolView now = pool_.watch.view()->for_run(run.id());
@@ -166,6 +193,9 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   } catch (const HttpError& error) {
     if (error.status != 410 && error.status != 503 && error.status != 507) throw;
     writing.lacks_room = error.status == 507 || (writing.lacks_room && error.status == 410);
+    if (error.status == 410 && !writing.lacks_room && writing.last_frame != due &&
+        awaits_stretch(pool_.watch.view()->for_run(run.id()), due))
+      return;
     const std::optional<std::string> why = writing.lacks_room    ? error.what()
                                            : error.status == 410 ? ask_to_replay(run, due)
                                                                  : ask_to_restore(view, run, due);
@@ -265,7 +295,7 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
   const Step step = mending.turn = next == mending.steps.end() ? *mending.steps.begin() : *next;
   mending.next_try = pool_.watch.now() + kAfterFailure;  // Unless it turns out better or worse.
   try {
-    write_step({run.id(), step}, true, mending.failures_in_a_row);
+    write_step({run.id(), step}, StepReader::Purpose::reading, true, mending.failures_in_a_row);
     ask_for_files(pool_.engine, view.for_run(run.id()), Audience::everyone, step, ListingPurpose::tidy);
     copy_step(run.id(), step);
     spdlog::info("wrote the snapshot of step {} of run {} again", step.value, run.name());
@@ -328,8 +358,21 @@ void SnapshotLeader::move_note(const PoolView& view, const pb::Run& run, Step en
   });
 }
 
+// A replay for each overdue snapshot of a fast run would never catch up with it. Returns whether one is on its way
+// through several of them.
+bool SnapshotLeader::awaits_stretch(const PoolView& view, Step due) {
+  const pb::Run* begun = find_stretch(*view.config, view.selected, due);
+  const bool is_own = begun && begun->replay().stage() == pb::Replay::COMPUTING && is_awaited_by(begun->replay(), "");
+  if ((begun && !is_own) || find_replay(*view.config, view.selected, due)) return false;
+  const Step last = begun ? Step{begun->last_step()} : end_of_stretch(view, due);
+  if (last == due || ask_to_replay(view.run(), last, due).has_value()) return false;
+  await_replay(view.selected, last);
+  return true;
+}
+
 // Has the pool recompute a step that was no longer kept when its turn came. Returns why that cannot be done.
-std::optional<std::string> SnapshotLeader::ask_to_replay(const pb::Run& run, Step due) {
+std::optional<std::string> SnapshotLeader::ask_to_replay(const pb::Run& run, Step due,
+                                                         std::optional<Step> first_frame) {
   const ViewPtr view = pool_.watch.view();
   if (const pb::Run* replay = find_replay(*view->config, run.id(), due); replay && !replay->failure().empty()) {
     return "it is no longer kept, and its replay failed: " + replay->failure();
@@ -343,6 +386,7 @@ std::optional<std::string> SnapshotLeader::ask_to_replay(const pb::Run& run, Ste
   replay.mutable_pin()->set_step(due.value);
   replay.mutable_pin()->set_charged_to(kSnapshotUser);
   replay.mutable_pin()->set_seconds(kReplayedStepStays.count());
+  if (first_frame) replay.set_first_frame(first_frame->value);
   const pb::Reply reply = pool_.commands.send(command);
   if (reply.outcome() != pb::Reply::REFUSED) return {};
   return "it is no longer kept, and " + reply.message();
@@ -406,8 +450,9 @@ void SnapshotLeader::report_skipped(const pb::Run& run, Step step, const std::st
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
-void SnapshotLeader::write_step(const StepKey& step, bool is_mending, int& failures_in_a_row) {
-  StepReader reader(pool_, step.run, std::to_string(step.step.value), {kSnapshotUser});
+void SnapshotLeader::write_step(const StepKey& step, StepReader::Purpose purpose, bool is_mending,
+                                int& failures_in_a_row) {
+  StepReader reader(pool_, step.run, std::to_string(step.step.value), {kSnapshotUser}, purpose);
   reader.set_urgency(pb::QueryTask::BULK);
   const std::array<uint64_t, kTypes> type_counts = reader.count_types();
   std::erase_if(stalled_at_, [&](const auto& entry) {

@@ -28,19 +28,21 @@ class SnapshotLeader {
   // How the writing of one run's due snapshots has lately gone.
   struct Writing {
     int failures_in_a_row = 0;
-    bool lacks_room = false;  // The last snapshot did not fit, so none is worth a replay.
+    bool lacks_room = false;         // The last snapshot did not fit, so none is worth a replay.
+    std::optional<Step> last_frame;  // Nobody repairs a stretch, so each step is read from one only once.
   };
 
   void pin_due_steps(const PoolView& view);
   void write_due(const PoolView& view, const pb::Run& run);
   void correct_note(const PoolView& view, const pb::Run& run);
   void move_note(const PoolView& view, const pb::Run& run, Step end);
-  std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
+  bool awaits_stretch(const PoolView& view, Step due);
+  std::optional<std::string> ask_to_replay(const pb::Run& run, Step due, std::optional<Step> first_frame = {});
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void await_replay(RunId run, Step step);
   std::string withdraw_replacements(const pb::ClusterConfig& config, RunId old);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
-  void write_step(const StepKey& step, bool is_mending, int& failures_in_a_row);
+  void write_step(const StepKey& step, StepReader::Purpose purpose, bool is_mending, int& failures_in_a_row);
   SnapshotListing copy_step(RunId run, Step step);
   void look_for_losses(const PoolView& view);
   std::vector<ListedFile> look_at_run(const PoolView& view, const SnapshotListing& listing);
