@@ -6,6 +6,8 @@
 #include "cluster/catalog/bars.h"
 #include "query/json.h"
 #include "query/series/row_file.h"
+#include "query/series/states.h"
+#include "store/wire.h"
 
 namespace driftwell::sim {
 namespace {
@@ -155,11 +157,13 @@ std::string SeriesClients::lack_of_rows() const {
     size_t copies = 0;
     for (const Host& host : world_.hosts) {
       const std::filesystem::path file = host.folder / kSeriesFolder / (series.id + ".rows");
-      if (!host.wanted || !referee_.is_member(host) || !exists(file)) continue;
+      const std::filesystem::path order = host.folder / kSeriesFolder / (series.id + ".order");
+      if (!host.wanted || !referee_.is_member(host) || !exists(file) || !exists(order)) continue;
+      const pb::SeriesState state = parse<pb::SeriesOrder>(read_sealed(order)).state();
       // Opening a file cuts off the rows that a revocation has voided, so a copy is opened.
       const std::filesystem::path copy = host.folder / "inspected.rows";
       copy_file(file, copy);
-      const RowFile::Subject subject{.series = std::stoull(series.id, nullptr, 16)};
+      const RowFile::Subject subject{.series = std::stoull(series.id, nullptr, 16) + state.order()};
       copies += RowFile(copy, series.rows, distrust_checksum(referee_.config()), subject).is_whole() ? 1 : 0;
       remove(copy);
     }
