@@ -24,6 +24,18 @@ Cutouts, tracks and wide queries now claim their peak from `AnswerMemory`, which
 
 **The cost.** A small server refuses some large queries that it used to attempt.
 
-**What is left to do.** The holders' work, `groups`, `field` and `expansion` claim nothing. A move does not wait for answers that were admitted before it. Large queries have not been tried under a hard limit.
+**The other work claims too.** [Holders, errands, fields and moves](bugs/work-claimed-no-memory.md) now do. These are the highest peaks in MB, each of one trial, with the run at the brim.
 
-**The test.** `tests/known_issues/test_memory_is_short.py`, which may still fail.
+| Queries | `--memory` | Before | After |
+|---|---|---|---|
+| None | 160 | 141 | Not measured |
+| `groups`, and afterwards `field` beside it | 160 | 181 | 150 |
+| Sums, pictures and `bound` | 160 | 188 | 148 |
+| Seven or eight kinds at once | 160 | 220 | **224** |
+| Eight kinds at once | 320 | 378 | 307 |
+
+**What is left.** On the smallest servers, the run alone leaves 20 MB. One answer or errand and one piece of work are always let in, or a full server would answer nothing, and each can take 25 MB.
+The scrub and the copying of slices claim nothing, and a holder keeps the cells of its largest picture. We did not find what made the one peak of 224 MB. The two other servers of that trial reached 163 and 169 MB.
+To keep 60 MB more from the particles would refuse runs that release 0.6 computes. A move waits only briefly, so an answer that is in a long scan can outlast the wait.
+
+**The test.** `tests/known_issues/test_memory_is_short.py`, which may still fail. It reached 272 MB on release 0.6, and 149 to 156 MB in three runs now.

@@ -29,4 +29,4 @@ The unclaimed part must be measured only after a trim. Otherwise the memory that
 
 ## What is left
 
-The account cannot refuse work. A run that fills three quarters of the machine, together with large answers and a large move, can still pass the limit.
+The account could not refuse work at first. [Work now claims its memory](bugs/work-claimed-no-memory.md), but [a small server can still pass its limit](bug-server-can-run-out-of-memory.md).

@@ -440,6 +440,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
 - [`bound` and `groups` lost much of a merging galaxy's mass in single steps](unbinding-ran-away.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
+- [Holders, errands, fields and moves claimed no memory](work-claimed-no-memory.md)
+- [One query for potentials blocked small ones for minutes](potentials-blocked-small-queries.md)
 - [A bound satellite on a wide orbit had no host](wide-satellite-had-no-host.md)
 
 ## The HTTP server
@@ -510,6 +512,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A former leader called a new token wrong, and accepted a revoked one](new-token-got-a-401.md)
 - [An invitation that was written under a fast clock survived `revoke server`](invitation-from-the-future.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
+- [A restored folder certified no host](restored-folder-certified-no-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)

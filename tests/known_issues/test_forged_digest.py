@@ -5,8 +5,8 @@ import h5py
 from support.known_issue import known_issue
 from support.program import driftwell, json_lines
 
-POSITION_UNIT, VELOCITY_UNIT = 2 ** -15, 2 ** -30
-# Two values of x and vx on that grid. They are about 19 kpc and 768 km/s, and 108 kpc and 207 km/s.
+POSITION_UNIT, VELOCITY_UNIT = 2 ** -15, 2 ** -37
+# Two values of x and vx on that grid. They are about 19 kpc and 6 km/s, and 108 kpc and 1.6 km/s.
 COLLISION = (607605, 824224373319), (3555170, 222235615998)
 
 
@@ -15,9 +15,10 @@ def test_two_worlds_that_differ_in_one_particle_have_different_digests(tmp_path)
         given, written = tmp_path / f"{x}-in.hdf5", tmp_path / f"{x}-out.hdf5"
         driftwell("evolve", "--ic", "plummer:n=50", "--physics-version", 10, "--steps", 0, "--out", given)
         with h5py.File(given, "r+") as file:
-            file["PartType1/Coordinates"][0, 0] = x * POSITION_UNIT
-            file["PartType1/Velocities"][:2, 0] = vx * VELOCITY_UNIT, 800  # The fastest one decides the grid.
-        done = driftwell("evolve", "--ic", given, "--physics-version", 10, "--steps", 0, "--out", written, "--json")
+            file["PartType1/Coordinates"][0] = x * POSITION_UNIT, 1000, 0  # It lies so far out that x does not change the grid.
+            file["PartType1/Velocities"][0, 0] = vx * VELOCITY_UNIT
+        done = driftwell("evolve", "--ic", given, "--physics-version", 10, "--softening", 2, "--dt", 0.001, "--steps", 0,
+                         "--out", written, "--json")
         with h5py.File(written) as file:
             grid = file["Driftwell"].attrs
             assert (grid["PositionOrigin"][0], grid["PositionUnit"], grid["VelocityUnit"]) == (0, POSITION_UNIT, VELOCITY_UNIT)
