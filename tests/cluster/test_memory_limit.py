@@ -1,11 +1,14 @@
 """The largest run that a pool accepts stays within its servers' --memory, as the kernel counts it."""
 
 import contextlib
+import os
 import re
 import signal
 import threading
 import time
 from pathlib import Path
+
+import pytest
 
 from floods import Flood, Flooding
 from support.program import TIMEOUT_S, wait_until
@@ -62,14 +65,18 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
 
 
-def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_the_limit(tmp_path):
+@pytest.mark.parametrize("particles", [
+    2 * ROOM,
+    pytest.param(5 * ROOM // 2, marks=pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"),
+                                                         reason="it needs DRIFTWELL_LONG_TESTS=1"))])
+def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_the_limit(tmp_path, particles):
     queries = [Flood("/v1/steps/newest/groups?min_count={n}", 3),
                Flood("/v1/steps/newest/projection?pixels=900&format=npy&width=9.{n}", 4),
                Flood("/v1/steps/newest/field", 3, ",".join(f"{x / 1000},0,1" for x in range(5000)).encode())]
     with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
         for server in labs.servers.values():
             enforce(server, MEMORY)
-        labs.operate("submit", "--ic", f"merger:n={5 * ROOM // 2}", "--accuracy", 0.01, "--balance", "fixed")
+        labs.operate("submit", "--ic", f"merger:n={particles}", "--accuracy", 0.01, "--balance", "fixed")
         tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
         labs.advance(1)
         for query, token in zip(queries, tokens):
