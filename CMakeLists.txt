@@ -54,6 +54,8 @@ if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
   target_compile_options(driftwell_gravity PRIVATE -O3 -fno-trapping-math)
 endif()
 
+set_source_files_properties(src/query/release.cpp PROPERTIES COMPILE_DEFINITIONS DRIFTWELL_VERSION="${PROJECT_VERSION}")
+
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)

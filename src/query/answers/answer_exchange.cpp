@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "query/params.h"
+#include "query/release.h"
 #include "store/id_table.h"
 #include "store/wire.h"
 
@@ -60,7 +61,8 @@ AnswerExchange::AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClie
 HttpResponse AnswerExchange::get(const std::string& question, Scope scope, Cancellation& cancellation,
                                  const std::function<HttpResponse()>& make) {
   if (scope == Scope::request) return make();
-  const std::string key = fmt::format("{:x} {}", distrust_checksum(*watch_.view()->config), question);
+  const std::string key =
+      fmt::format("{} {:x} {}", this_release(), distrust_checksum(*watch_.view()->config), question);
   for (bool is_own = false;;) {
     try {
       return lend(answers_.get(key, kAnswersLast, [&] {

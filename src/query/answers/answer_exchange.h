@@ -7,7 +7,7 @@
 //
 // A committed step never changes, so an answer is never out of date. Sharing is only a saving: a server that does not
 // get the answer in time, for whatever reason, computes it. Nothing checks another server's part in an answer, so no
-// answer is shared across a revocation.
+// answer is shared across a revocation. Nor is one shared between releases, which may answer differently.
 #pragma once
 
 #include <deque>

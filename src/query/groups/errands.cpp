@@ -10,6 +10,7 @@
 #include "dynamics/weights.h"
 #include "query/answers/parameters.h"
 #include "query/answers/samples.h"
+#include "query/release.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -459,6 +460,9 @@ std::vector<pb::GroupFindings> GroupErrands::run(StepReader& reader, std::vector
     const ViewPtr view = pool.watch.view();
     net::TreeTargets others = targets_of(*view, Audience::working), chosen;
     others.erase(view->self);
+    for (const pb::MemberEntry& member : view->config->members()) {
+      if (member.server().software() != this_release()) others.erase(server_id(member.server().name()));
+    }
     const size_t at_once = std::min(errands.size() - 1, kMaxServers);
     std::ranges::sample(others, std::inserter(chosen, chosen.end()), at_once,
                         std::mt19937_64(pool.commands.new_run_id()));

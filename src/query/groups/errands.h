@@ -1,5 +1,6 @@
 // The pieces of work on a catalogue of groups. Each reads a bounded number of particles through the query engine and
-// works on them in memory. It depends only on its step, so the front server deals them out to whichever servers answer.
+// works on them in memory. It depends only on its step, so the front server deals them out to whichever servers of
+// its own release answer.
 #pragma once
 
 #include "dynamics/groups/group_model.h"
