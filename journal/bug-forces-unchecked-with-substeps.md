@@ -12,11 +12,13 @@
 - With `--substeps`, `watch-forces` fetches the step before, and computes the step again on the operator's machine. If the digests differ, it compares every particle.
   A liar's particles pull wrongly on the others too. So a lab is named only if its median error is four times that of every other lab, and if nine in ten forces change by under half within the step. Otherwise the alert says that the step is wrong, and names nobody.
 - For `force-check`, the server that is asked computes the step again. It reports the first kick, plus the mean of whatever the stored velocities differ by. It showed 1% for a pool that skewed its forces by 1%.
+- `force-check` gave a 413 above about 770,000 particles, however much memory the server had. It now goes by the server's account of its memory alone (`tests/cluster/test_force_check_of_a_large_run.py`).
+  A step of two million particles took `evolve` 160 bytes for each. We did not try a check of that size.
 - By reading, `force-check` judged a branch's first step by the parent's physics. It now uses the branch's, and refuses if the time step, G or the softening differ. No test shows this.
 
 The tests are in `tests/cluster/test_watch_forces.py`, `test_substeps.py` and `test_marks_with_substeps.py`.
 
-**What is left.** With `--substeps`, one machine must compute a whole step. `force-check` gives a 413 above about 770,000 particles, or fewer with a small `--memory`.
+**What is left.** With `--substeps`, one machine must compute a whole step. `force-check` claims 260 bytes a particle, and gives a 413 if that is over half of the server's memory.
 `watch-forces` needs 520 bytes a particle, and gives up after eight minutes with an alert. `tests/known_issues/test_force_check_with_substeps.py` is expected to fail.
 
 We weighed three ways without that limit, and built none:

@@ -36,7 +36,6 @@ class Room {
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
   DiskQuota* disk_quota() const { return disk_quota_; }  // May be null.
-  uint64_t memory_bytes() const { return memory_bytes_; }
 
   // Each waits for the query's turn and its memory, or throws as AnswerMemory does. Keep the ticket while the server
   // works on the query, but never while its client reads. The wide and bulk ones also set the reader's urgency.

@@ -171,19 +171,6 @@ Particles after_first_substep(StepReader& reader, const Physics& physics, const 
   return first;
 }
 
-// The memory that a check takes if the step must be computed again. Throws a 413.
-uint64_t bytes_to_recompute(const StepReader& reader, const Room& room) {
-  const auto each = static_cast<uint64_t>(balance::kMemoryBytesOwned);
-  const uint64_t count = reader.commit().tally().count();
-  if (count > room.memory_bytes() / each) {
-    throw HttpError(413,
-                    "a step with substeps is checked by computing it again, and this server's queries have memory for "
-                    "{} particles; use `driftwell watch-forces`, or check a branch with --substeps 1",
-                    room.memory_bytes() / each);
-  }
-  return count * each;
-}
-
 std::vector<Array> compare_forces(const Physics& physics, const Particles& before, const Particles& after,
                                   const Sums& sums) {
   std::vector<double> exact, applied, potential, errors;
@@ -329,8 +316,9 @@ Answerer ask_force_check(Parameters& parameters) {
     // A branch's first step has the branch's physics, and the step before has its parent's.
     const PoolView view = reader.pool().view();
     const Physics physics = from_wire(run_with_step(*view.config, view.run(), reader.step()).physics());
+    const uint64_t recomputed = physics.substeps > 1 ? reader.commit().tally().count() : 0;
     const Admission::Ticket ticket =
-        room.admit_bulk(reader, physics.substeps > 1 ? bytes_to_recompute(reader, room) : 0);
+        room.admit_bulk(reader, recomputed * static_cast<uint64_t>(balance::kMemoryBytesOwned));
     // This comes first, since the next step may have to be recomputed.
     reader.pool().commands.pin_briefly(reader.key(), kDirectSumPin, reader.asker().user);
     StepReader next = successor_of(reader);
