@@ -3,11 +3,15 @@
 **Found by.** Our trials of [diffuse satellites](bugs/centres-missed-a-diffuse-satellite.md).
 
 **How it shows.** A Plummer sphere of 500 particles, with a scale of 7, rests 7 from the centre of a host with twenty times its mass and a scale of 10. Neither query lists it, although `bound` of its own particles keeps it.
-All such cases had a scale of at least half their distance from the host's centre, and moved no faster than the host's particles.
+It depends on the seed. Of 22 satellites at rest within the host's scale radius, with scales of 0.4 to 0.6 of their distance, only 5 were found. All 6 with the scale 5 at the distance 14 were found.
+Once in eleven scenes, a compact satellite with 0.3 of its host's mass was one group with it, at two thirds of its scale radius.
 
 **The likely cause.** Such a satellite is hardly denser than its host even in phase space, and its potential binds more of the host's particles than of its own. A tide would destroy it within an orbit, so it occurs mostly in initial conditions.
 
 **What was tried.** With looser tests, `centres` found two more of five such satellites, and listed dozens of pieces of tidal tails.
+
+Logs of the fits then showed two more causes. The host's model slides toward the cold satellite, whose seeds then fail the test of contrast. Or the satellite explains the host's lowest energies, so that the host's model ends.
+We let only heavier or concentric rivals end a model. That found 2 more of 38 satellites, and made one host 11% too light, so we took it out. A cure needs a centre for the host that a cold clump cannot draw away.
 
 **What a user can do.** Select the satellite's own particles, by `galaxy` or by their IDs.
 

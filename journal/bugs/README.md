@@ -381,6 +381,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
 - [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
+- [In `groups`, a compact satellite at rest took its whole host](compact-satellite-took-its-host.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
@@ -618,6 +619,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One command of a newer program left a pool dead after its upgrade](new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](no-test-of-an-upgrade.md)
 - [The upgrade from version 0.1 dropped kept steps](upgrade-drops-kept-steps.md)
+- [After an upgrade, servers went on giving `groups` with the errors of 0.6](upgrade-left-mixed-groups.md)
 - [With hole substeps, `watch-forces` said that honest servers of 0.6 give no sound copy](watch-forces-failed-on-holders-of-0-6.md)
 
 ## etcd

@@ -17,7 +17,7 @@ A model that is bound to a heavier one needs a valley between them, wherever tha
 We developed the rules on these discs. The test's ten played no part.
 
 **What failed.** With the valley in phase space alone, four of 18 pairs of discs lost their second disc. One that spins the way that it orbits fills the window beside it by itself.
-One pair still becomes one group, where it had been three. Its discs lie in one plane, two scale lengths apart, and the density between them is only 13% lower.
+All 18 are now two groups. But where the discs overlap in one plane, two or three scale lengths apart, the lighter one can be up to 31% too light.
 
 **The tests.** The first two in `tests/cluster/test_lone_discs_and_passers.py`.
 

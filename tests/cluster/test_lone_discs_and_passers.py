@@ -51,6 +51,15 @@ def test_two_discs_that_spin_as_they_orbit_are_two_groups(start_pool, tmp_path):
     assert groups.masses == pytest.approx([1, 0.8], rel=0.2)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_compact_satellite_at_rest_does_not_take_its_host(start_pool, tmp_path, seed):
+    rng = np.random.default_rng(seed)
+    host, (positions, velocities, masses) = plummer(rng, 3000, 1, 3), plummer(rng, 1000, 0.3, 0.1)
+    satellite = positions + (4, 0, 0), velocities, masses
+    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, satellite))).groups()
+    assert groups.masses == pytest.approx([1, 0.3], rel=0.05)
+
+
 def test_a_passer_does_not_move_its_hosts_centre(start_pool, tmp_path):
     rng = np.random.default_rng(2)
     host, (positions, velocities, masses) = plummer(rng, 3000, 1, 3), plummer(rng, 1000, 0.3, 0.1)

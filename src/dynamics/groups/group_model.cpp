@@ -336,6 +336,16 @@ bool GroupModel::coincides_with(const GroupModel& other) const {
          is_within(velocity, other.velocity, dispersion, other.dispersion);
 }
 
+bool GroupModel::is_compact_part_of(const GroupModel& other) const {
+  constexpr double kLikeAPoint = 0.9;   // At the edge of its core, a Plummer sphere has 0.4 of a point's potential.
+  constexpr double kCompactCore = 0.1;  // Of the other's. Two models of one galaxy differ by less.
+  if (!(other.mass > mass) || !other.may_hold({centre, velocity})) return false;
+  const double distance = std::sqrt(squared_distance(centre, other.centre));
+  if (distance < half_mass_radius)
+    return potential_at(core_radius) * core_radius < kLikeAPoint * potentials.back() * radii.back();
+  return distance > other.core_radius && core_radius < kCompactCore * other.core_radius;
+}
+
 void GroupModel::take_potential_of(const GroupModel& other, double factor) {
   reach = other.reach;
   radii = other.radii;

@@ -219,15 +219,25 @@ std::vector<std::optional<Body>> nuclei_of(const Catalogue& catalogue) {
   return nuclei;
 }
 
+double count_in_groups(const Catalogue& catalogue) {
+  double count = 0;
+  for (const Catalogue::Group& group : catalogue.groups) count += group.findings.count();
+  return count;
+}
+
 // Patches of a disc show what they are only when they are measured, and by then they have cut down its model.
 Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
   std::optional<std::vector<FoundModel>> models = find_models(reader);
-  for (int corrections = 0;; ++corrections) {
-    Catalogue catalogue = catalogue_from(reader, *models, reference);
-    if (corrections == kMaxCorrections) return catalogue;
+  Catalogue catalogue = catalogue_from(reader, *models, reference);
+  for (int round = 0; round < kMaxCorrections; ++round) {
     models = correct_models(reader, *models, nuclei_of(catalogue));
-    if (!models) return catalogue;
+    if (!models) break;
+    Catalogue corrected = catalogue_from(reader, *models, reference);
+    // A nucleus need not be its group's middle. It may be one of several black holes.
+    if (count_in_groups(corrected) < count_in_groups(catalogue)) break;
+    catalogue = std::move(corrected);
   }
+  return catalogue;
 }
 
 [[noreturn]] void refuse_large_set() {

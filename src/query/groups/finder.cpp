@@ -166,6 +166,14 @@ class Field {
     constexpr double kComparableMass = 0.1;
     std::ranges::stable_sort(fits, {}, &Fit::potential);
     for (auto deeper = fits.begin(); deeper != fits.end(); ++deeper) {
+      // A compact part is deeper than its host, but would take the host from its middle. So it waits instead.
+      const auto is_its_host = [&](const Fit& other) {
+        return other.is_first() && other.after && deeper->after->model.is_compact_part_of(other.after->model);
+      };
+      if (deeper->is_first() && deeper->after && std::ranges::any_of(fits, is_its_host)) {
+        deeper->is_undone = true;
+        continue;
+      }
       for (auto other = deeper + 1; other != fits.end(); ++other) {
         if (deeper->is_collapse() && other->is_collapse()) {
           const GroupModel &own = deeper->before.model, &rival = other->before.model;
@@ -176,6 +184,19 @@ class Field {
           other->is_undone |= rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
         }
       }
+    }
+  }
+
+  // A compact satellite grows into its host for as long as that has no model. It must not do so in the round in which
+  // the host gets one, or each would then leave those particles to the other.
+  static void undo_growth_into_new_hosts(std::vector<Fit>& fits) {
+    for (Fit& fit : fits) {
+      if (fit.is_first() || !fit.after || !is_growing(fit.before.model, fit.after->model)) continue;
+      const GroupModel& own = fit.before.model;
+      fit.is_undone |= std::ranges::any_of(fits, [&](const Fit& host) {
+        return host.is_first() && host.after && !host.is_undone && host.after->model.mass > own.mass &&
+               host.after->model.may_hold({own.centre, own.velocity});
+      });
     }
   }
 
@@ -206,6 +227,7 @@ class Field {
                                  before.fits_without_growth + (grows ? 0 : 1)};
     }
     undo_clashes(fits);
+    undo_growth_into_new_hosts(fits);
 
     growths_.clear();
     std::vector<std::pair<GroupModel, double>> changes;  // Each with the mass that it has gained or lost.
