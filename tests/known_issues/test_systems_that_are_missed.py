@@ -20,10 +20,10 @@ def test_a_satellite_as_wide_as_its_host_is_found(start_pool, tmp_path):
 
 
 def test_the_tracers_of_black_holes_on_a_wide_orbit_are_in_groups(start_pool, tmp_path):
-    world = three_holes(np.random.default_rng(1), 2, 0)
+    world = three_holes(np.random.default_rng(1), 10, 0)
     pool = start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", world), *Workload(world, 0.02, 1e-7).flags(),
                       "--steps", 0, "--stay")
     run = client.connect(pool.servers[0].url, pool.token, progress=False)
     listed, bound = run.groups().counts.sum(), run.bound().bound_count
     with known_issue("groups-miss-wide-black-holes"):
-        assert listed > 0.9 * bound
+        assert listed > 0.95 * bound
