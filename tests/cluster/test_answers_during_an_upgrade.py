@@ -36,4 +36,5 @@ def test_no_server_of_0_6_has_a_part_in_an_upgraded_servers_analysis(tmp_path, m
         old, during = masses_from(labs, "a"), masses_from(labs, "c")
         for name in "abc":
             start_again(labs, name, BINARY)
-        assert old != during == masses_from(labs, "a")
+        assert during == masses_from(labs, "a")
+        assert old[0] != during[0], "the releases must disagree about this step"
