@@ -255,6 +255,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
+- [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [After a crash during a copy, new snapshots can have one copy for a minute (open)](bug-sound-heir-rests.md)
 - [Snapshots that were taken away are written again once their servers are removed (open)](bug-removal-forgets-archived-snapshots.md)

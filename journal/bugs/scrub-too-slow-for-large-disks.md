@@ -10,4 +10,4 @@
 
 **The test.** `src/cluster/repair/scrub_pace_test.cpp`, in virtual time. No large disk was tried.
 
-**The cost.** A server with over 2.5 GB reads more than before. A disk that cannot deliver its contents in ten minutes takes twice its reading time, which the guide now says.
+**The cost.** A server with over 2.5 GB reads more than before. A disk that cannot deliver its contents in ten minutes took twice its reading time, which is [partly mended](../bug-scrub-is-late-on-slow-disks.md).

@@ -36,6 +36,14 @@ TEST(ScrubPace, ALargeDiskIsCheckedWithinTwentyMinutes) {
   EXPECT_LT(scrub(550'000'000'000, 2e9).length, 20min);
 }
 
+TEST(ScrubPace, SoIsOneThatNeedsNearlyAllOfThatTimeToRead) {
+  EXPECT_LT(seconds(scrub(75'000'000'000, 100e6).length), 20 * 60);
+  EXPECT_LT(seconds(scrub(110'000'000'000, 100e6).length), 20 * 60);
+}
+
+// See journal/bug-scrub-is-late-on-slow-disks.md.
+TEST(ScrubPace, DISABLED_SoIsOneThatNeedsLonger) { EXPECT_LT(seconds(scrub(550'000'000'000, 100e6).length), 20 * 60); }
+
 TEST(ScrubPace, ADiskThatIsTooSlowForThatIsBusyHalfOfTheTime) {
   const Round round = scrub(550'000'000'000, 100e6);
   EXPECT_NEAR(seconds(round.reading) / seconds(round.length), 0.5, 0.03);
