@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/retention/storage_params.h"
@@ -276,6 +277,18 @@ std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs) {
     for (const auto& entry : loss.steps) steps.insert({loss.run->id(), entry.first});
   }
   return steps;
+}
+
+// A client that has asked for the step itself is following the replay's progress.
+bool is_left_to_its_run(const RetentionInputs& inputs, const pb::Run& replay, Step step) {
+  const pb::Run* run = find_run(inputs.config, replay.replay().restores());
+  if (!run || run->has_replay() || !may_give_up_steps(replay) || !is_recovering(inputs, *run)) return false;
+  const auto is_asked_for = [&](const Hold& hold) {
+    return hold.run() == run->id() && hold.first() == step.value && awaits_confirmation(hold);
+  };
+  const std::optional<Step> whole = inputs.of(*run).recovery_step;
+  return whole && *whole < step && can_work(inputs.config, inputs.histories, *run) &&
+         std::ranges::none_of(inputs.config.retention().holds(), is_asked_for);
 }
 
 void note_steps_that_are_back(const Amend& amend, const pb::ClusterConfig& config,

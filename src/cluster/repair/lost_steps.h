@@ -23,7 +23,11 @@ struct LossReport {
 // Those of `inputs.unreadable` that were meant to last, or that are held for a client.
 std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs);
 
-// Begins replays for those steps, and fails the branches that can never start.
+// Whether the run is recomputing its newest step by itself, and will store this one on the way. The replay that was to
+// restore it would then only compute the same stretch again, on half of the run's cores.
+bool is_left_to_its_run(const RetentionInputs& inputs, const pb::Run& replay, Step step);
+
+// Begins replays for the lasting steps, and fails the branches that can never start.
 LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey);
 
 // Takes the steps of which an inventory has found `copies` off Retention.kept_again, so that a later loss is called

@@ -244,7 +244,7 @@ bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step
   const auto found = copies.find({holder, step});
   const bool has_it =
       run.replay().stage() == Replay::FINISHED || has_recomputed(inputs.config, inputs.histories, run, step);
-  if (!has_it) return found == copies.end();
+  if (!has_it) return found == copies.end() && !is_left_to_its_run(inputs, run, step);
   return (found == copies.end() || found->second < 2) && !is_unreadable(inputs, run.id(), step_in_replay(run, step));
 }
 
