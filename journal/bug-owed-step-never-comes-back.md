@@ -45,11 +45,14 @@ The answer was then a 503, until the run was paused. A trial that ignored this g
 **The fix.** `submit` now demands that the least room to recompute is still there after the loss of the largest machine. If faults take more, the replay begins as soon as one step fits, and the runs wait while it works. An alert says so.
 At first only the disks' reports decided whether a step fits, and the new test failed now and then. We think that long logs filled that room, which stores shorten only when two thirds of a disk are used. So the planned room now counts too.
 
-**The tests.** `test_shown_steps_come_back_beside_the_largest_run_after_a_third_of_the_servers_are_lost`, `ARunNeedsRoomToRecomputeAStepAfterTheLossOfAMachine` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
+**The tests.** `test_shown_steps_come_back_beside_an_oversized_run_after_a_third_of_the_servers_are_lost`, `ARunNeedsRoomToRecomputeAStepAfterTheLossOfAMachine` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
 
 **What it cost.** The largest run of over 96 steps is about a quarter smaller on three equal machines, 15% on four and 10% on five. From ten on nothing changes. Beyond one lost machine, [readers can stall the run](bug-readers-make-the-run-wait.md).
 
-**What is still open.** If so many servers are lost that not even one more step fits, no fix is possible: the step has nowhere to lie. The 503 says so. `tests/known_issues/test_no_room_to_recompute.py` shows it.
+**Since then.** With [the reserve for waypoints](bug-owed-steps-come-late.md), a step comes back beside the largest run after three of six servers are lost, which `tests/cluster/test_owed_steps.py` checks.
+One of its tests was once refused for 20 s beside a fast run. By arithmetic, the plan had counted the steps of the run's last second, though they go as soon as a replay needs their room. It no longer does.
+
+**What is still open.** The first step and the newest cannot go, and the recomputed one is a third. If so much room is lost that three steps do not fit, no fix is possible: the step has nowhere to lie. The 503 says so. `tests/known_issues/test_no_room_to_recompute.py` shows it.
 
 ## A run that is no longer accepted
 

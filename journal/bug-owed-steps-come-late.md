@@ -21,6 +21,21 @@ On four disks of 40 MB, a client asked three times for a step that had been show
 | Before | Over 62 s, 57 s and 56 s |
 | With waypoints | 4 s, 18 s and 2 s |
 
-The bug stays open, since disks with no three free slots get no waypoints, and a busy pool can still need over 20 s. `RetentionPolicyTest.AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom` checks the spacing.
+`RetentionPolicyTest.AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom` checks the spacing.
+
+**Reserved waypoints.** The pool of the test had room for three waypoints, and left none. They needed slots that the disks reported as free, but logs fill two thirds of a small disk until something takes their room.
+A run with steps of a second got none either, since they had to lie 48 steps apart. And no replay started from the recent steps that stayed only for an earlier promise.
+
+Now `submit` reserves three waypoints, and they get planned room (`src/cluster/retention/waypoints.h`). Three lie 12 s apart, and six 6 s. A run whose last 45 s fit in the reserve keeps all of them.
+On four disks of 20 MB, a step from 25 s before then came in 9 s, and in 10.5 s beside the largest run that is accepted. Those are single trials. `WaypointTest` and `WaypointsAtEachPace` check the rule.
+
+**What it cost.** A run of over 96 steps needs room for eight steps. So the largest one is a fifth smaller than before on three machines, and 37% on ten. Each waypoint gets bases of its own.
+In the model of a working day, steps of 1 s on 12 GiB write 13.0 bytes a particle instead of about 10, and with steps of 1.4 s on 8 GiB, 12 of 11,989 queries need a replay instead of 6.
+
+**Why it stays open.**
+
+- A step that was read stays for its visitor, and takes a waypoint's room. In both trials, the next two reads got a 503. We left that rank, since a visitor would otherwise wait for a replay at each query.
+- A replay is promised only a tenth of the cores and the idle time. It ran at about a third of the run's pace, so the longest way from three waypoints takes all of the 20 s. On a pool without idle time no reserve short of every step is enough.
+- A run of up to 96 steps gets no reserve.
 
 **The test.** `tests/known_issues/test_owed_steps_come_late.py`, which is expected to fail.

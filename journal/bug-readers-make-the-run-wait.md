@@ -12,9 +12,12 @@ Without the client they reported none, and it made 197. A wait can last for up t
 **Since then.** With [the fix for tight disks](bugs/replay-fills-tight-disks.md) the test passed, but the pool had refused some of its reads for lack of room. It now reads for 45 s and accepts no such refusal.
 None of three runs showed a wait, so what is left may be only [that refusal](bug-owed-step-never-comes-back.md), but nothing shows that the waits are gone.
 
-**The fix for one lost machine.** `submit` now [reserves the room](bug-owed-step-never-comes-back.md#after-the-loss-of-several-servers). In two trials of that case the run did not wait. But in one, the fourth read in a row was refused for lack of room, while the third step was still being recomputed. So its test is still expected to fail.
+**The fix for one lost machine.** `submit` now [reserves the room](bug-owed-step-never-comes-back.md#after-the-loss-of-several-servers). In two trials of that case the run did not wait. But in one, the fourth read in a row was refused for lack of room, while the third step was still being recomputed.
 
-**What is left.** If faults take more than that, the disks cannot hold both the replay and the run's steps under way, so one of two promises must break. We let the shown step come back.
-The run stands still for as long as the replay works, which is about as long as the run took from the nearest stored step.
+**The refusal.** The two steps that had been read before still had brief pins. The plan gave those pins room that the servers' metadata and the steps under way need, so too little was left for the next replay. They now leave all of that.
+`submit` also [reserves three waypoints](bug-owed-steps-come-late.md), which give way after a loss. So the largest run need not make way even after two of five servers are lost. `tests/cluster/test_owed_steps.py` has both cases.
 
-**The tests.** `test_readers_on_nearly_full_disks.py` and `test_no_room_to_recompute.py` in `tests/known_issues`, which are expected to fail.
+**What is left.** The first step, the run and the replay need the room of four and a quarter steps, and `submit` demands eight. If faults or a lower `--disk` take the difference, one of two promises must break. We let the shown step come back.
+The run stands still for as long as the replay works, which is about as long as the run took from the nearest stored step. A run that release 0.6 has accepted may have the room of only five.
+
+**The test.** `tests/known_issues/test_no_room_to_recompute.py`, which is expected to fail.

@@ -57,6 +57,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A replay beside the run kept tight disks full](replay-fills-tight-disks.md)
 - [Frequent restarts kept old steps on the disks](restarts-keep-recent-steps.md)
 - [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
+- [The room to recompute a shown step went to a longer run, or to a later one](reserved-room-was-given-away.md)
 - [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
 - [A slow lab was never left out while only runs with a share advanced](slow-lab-stays-under-a-side-run.md)
@@ -145,6 +146,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A pinned replayed step had two copies in a run that asked for three](replayed-step-has-two-copies.md)
 - [`export` called a replayed and pinned step "no longer kept"](replayed-step-of-a-stopped-folder.md)
 - [A token that read its replayed steps again kept all others from replaying](reread-replays-keep-others-out.md)
+- [A restoring replay computed the same stretch as its run](restoration-repeats-its-runs-recovery.md)
 - [The run gets far less than a third of the pool while lost steps are restored](run-crawls-during-a-restoration.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
 - [A short turn of slow steps paused the run for too long](short-turns-with-slow-steps.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
 - [Replays, restorations and pauses took turns so that a run stood still](turns-starve-a-run.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))

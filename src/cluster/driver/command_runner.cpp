@@ -395,6 +395,10 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
                                 command.set_last_step(), begun.value));
     }
   }
+  if (command.has_set_last_step()) {
+    const std::string why = admit_longer_run(lead_.epoch()->storage->inputs(), *found, command.set_last_step());
+    if (!why.empty()) return refuse(why);
+  }
   pb::Run& run = *find_run(replicator.amend(), id);
   if (command.has_set_last_step()) {
     run.set_last_step(command.set_last_step());

@@ -22,6 +22,9 @@ StoredSteps find_sources(const RetentionInputs& inputs, const pb::Run& run, Sour
   consider(run, newest_or_first(run, history));
   if (sources == Sources::any) consider(run, oldest_recent_step(config, run.id()));
   for (const pb::Hold& hold : wanted(config.retention(), run)) {
+    if (hold.reason() == pb::Hold::RECENT && hold.has_expires_ms() && sources == Sources::any) {
+      for (const Step end : {range_of(hold).first, range_of(hold).last}) consider(run, end);
+    }
     if (hold.reason() == pb::Hold::RECENT || !is_readable(hold)) continue;
     if (is_brief(hold) && sources != Sources::any) continue;
     for (const Step step : steps_of(hold, history.end())) consider(run, step);

@@ -30,9 +30,17 @@ std::string refuse_for_pins(pb::Retention& retention, const RetentionInputs& inp
       std::chrono::ceil<std::chrono::minutes>(std::chrono::milliseconds(last_expiry - inputs.clock_ms)).count());
 }
 
+std::string describe_lack(const RoomForRun& room) {
+  return fmt::format(
+      "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
+      "--disk, or delete a run",
+      std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6));
+}
+
 }  // namespace
 
-std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles) {
+std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles,
+                      RunId stopped) {
   if (inputs.disks.usable_bytes == 0) return "";  // No disk has been reported yet.
   const auto& runs = inputs.config.runs();
   // A submission names the run that it `replaces` if its sender will delete the runs which that one replaced.
@@ -43,18 +51,14 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
     erase_holds(then, [&](const Hold& hold) { return hold.run() == old.id(); });
     slots_of(then, old).set_end(0);
   }
-  const RoomForRun room = room_for_run(then, inputs, run, particles);
+  const RoomForRun room = room_for_run(then, inputs, run, particles, stopped);
   if (room.needed > room.left) {
     const auto replaced = std::ranges::find_if(runs, [&](const pb::Run& old) {
       return is_recoverable(old) && old.model().empty() && std::ranges::distance(wanted(then, old)) > 0;
     });
-    return fmt::format(
-        "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
-        "--disk, or delete a run{}",
-        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6),
-        replaced == runs.end() ? ""
-                               : fmt::format(". `driftwell delete {}` frees what is left of the replaced run {}",
-                                             run_id_text(replaced->id()), replaced->name()));
+    if (replaced == runs.end()) return describe_lack(room);
+    return fmt::format("{}. `driftwell delete {}` frees what is left of the replaced run {}", describe_lack(room),
+                       run_id_text(replaced->id()), replaced->name());
   }
   const double pinned = PoolRoom(retention, inputs).taken_by_pins();
   const double spare = room.left - room.needed - room.kept - pinned;
@@ -68,6 +72,23 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
     retention.mutable_holds()->erase(std::ranges::min_element(retention.holds(), {}, silent_since));
   }
   return "";
+}
+
+std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, uint64_t last_step) {
+  if (inputs.disks.usable_bytes == 0 || !run.has_last_step() || last_step <= run.last_step()) return "";
+  // A branch that has taken the place and the name of its parent may go as far as that one was admitted to.
+  const pb::Run* parent = find_run(inputs.config, run.parent());
+  const bool has_taken_over = parent && parent->name() == run.name();
+  if (has_taken_over && (!parent->has_last_step() || last_step <= parent->last_step())) return "";
+  pb::Run longer = run;
+  longer.set_last_step(last_step);
+  const uint64_t particles = particles_of(inputs.config, inputs.histories, run);
+  const RoomForRun room = room_for_run(inputs.config.retention(), inputs, longer, particles);
+  // Other runs may have been given the room of one that has ended.
+  const bool has_ended = history_of(inputs.histories, run.id()).end().value > run.last_step();
+  const bool has_its_room =
+      !has_ended && room.needed <= room_for_run(inputs.config.retention(), inputs, run, particles).needed;
+  return has_its_room || room.needed <= room.left ? "" : describe_lack(room);
 }
 
 std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement) {
@@ -86,7 +107,10 @@ std::string expect_upload(pb::Retention& retention, const RetentionInputs& input
     auto surplus = std::ranges::count_if(retention.holds(), is_own) + 1 - kMaxUploads;
     erase_holds(retention, [&](const Hold& hold) { return is_own(hold) && is_abandoned(hold) && surplus-- > 0; });
     if (surplus > 0) return fmt::format("{} {}", kMaxUploads, kOtherUploadsGoFirst);
-    if (std::string why = admit_run(retention, inputs, run, announcement.particles()); !why.empty()) return why;
+    // Only the submission says whether the run replaces the active one.
+    const RunId stopped = active_run(inputs.config).id();
+    if (std::string why = admit_run(retention, inputs, run, announcement.particles(), stopped); !why.empty())
+      return why;
     Hold& hold = *retention.add_holds();
     hold.set_reason(Hold::UPLOAD);
     hold.set_run(run.id());

@@ -10,7 +10,10 @@ constexpr std::string_view kOtherUploadsGoFirst = "other uploads of yours are un
 
 // Returns why the disks cannot take this run to its end, or nothing. It ends other uploads if the run needs their room.
 // If only pins are in the way, it keeps them from being renewed, so even a refusal may change `retention`.
-std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles);
+std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles,
+                      RunId stopped = 0);
+// Returns why the disks cannot take the run to a later last step, or nothing.
+std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, uint64_t last_step);
 // Has the servers keep the first step of a run that is being uploaded. Returns why they will not, or nothing.
 std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement);
 

@@ -110,22 +110,6 @@ void pass_pin_to_default_run(pb::Retention& retention, RunId run, const pb::Comm
   holds.erase(earlier);
 }
 
-// Owes the step until then. A long list grows no further: the run's nearest entry is widened, which only owes more.
-void owe_until(pb::Retention& retention, RunId run, Step step, uint64_t expires_ms) {
-  const auto distance = [&](const Hold& owed) {
-    if (owed.run() != run || owed.reason() != Hold::UNPINNED) return UINT64_MAX;
-    return std::max(owed.first(), step.value) - std::min(owed.last(), step.value);
-  };
-  auto& all = *retention.mutable_owed();
-  const bool is_long = std::ranges::count(all, Hold::UNPINNED, &Hold::reason) >= kMaxOwedAfterReleases;
-  const auto nearest = std::ranges::min_element(all, {}, distance);
-  const bool is_shared = nearest != all.end() && distance(*nearest) < (is_long ? UINT64_MAX : 1);
-  Hold& owed = is_shared ? *nearest : (*all.Add() = hold_on_step(Hold::UNPINNED, run, step, 0));
-  owed.set_first(std::min(owed.first(), step.value));
-  owed.set_last(std::max(owed.last(), step.value));
-  owed.set_expires_ms(std::max(owed.expires_ms(), expires_ms));
-}
-
 // A release that names no pin frees the pin's place and room. But a proxy may have held it up, so the pin's owner may
 // still count on the step. It is therefore recomputed on demand until the pin would have ended.
 void owe_released_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run,
@@ -299,6 +283,21 @@ std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, Ru
   owed.set_charged_to(pin.charged_to());
   owed.set_expires_ms(expires_ms + milliseconds_in(kRecomputedStepStays));
   return "";
+}
+
+void owe_until(pb::Retention& retention, RunId run, Step step, uint64_t expires_ms) {
+  const auto distance = [&](const Hold& owed) {
+    if (owed.run() != run || owed.reason() != Hold::UNPINNED) return UINT64_MAX;
+    return std::max(owed.first(), step.value) - std::min(owed.last(), step.value);
+  };
+  auto& all = *retention.mutable_owed();
+  const bool is_long = std::ranges::count(all, Hold::UNPINNED, &Hold::reason) >= kMaxOwedAfterReleases;
+  const auto nearest = std::ranges::min_element(all, {}, distance);
+  const bool is_shared = nearest != all.end() && distance(*nearest) < (is_long ? UINT64_MAX : 1);
+  Hold& owed = is_shared ? *nearest : (*all.Add() = hold_on_step(Hold::UNPINNED, run, step, 0));
+  owed.set_first(std::min(owed.first(), step.value));
+  owed.set_last(std::max(owed.last(), step.value));
+  owed.set_expires_ms(std::max(owed.expires_ms(), expires_ms));
 }
 
 void expire_holds(pb::Retention& retention, const RetentionInputs& inputs) {

@@ -19,6 +19,8 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
                                const std::string& owner);
 // Promises the step for the pin's time without holding it. Returns why the token may be owed no more, or nothing.
 std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin);
+// Owes the step until then. A long list grows no further: the run's nearest entry is widened, which only owes more.
+void owe_until(pb::Retention& retention, RunId run, Step step, uint64_t expires_ms);
 // Ends the holds that have expired. But a brief pin lingers while its step is owed to a visitor and no room is lacking.
 // It then promises nothing, and only spares the pool a replay.
 void expire_holds(pb::Retention& retention, const RetentionInputs& inputs);

@@ -8,6 +8,7 @@
 #include "cluster/retention/pins.h"
 #include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
+#include "cluster/retention/waypoints.h"
 
 namespace driftwell {
 namespace {
@@ -52,7 +53,8 @@ Step oldest_step_to_pin(const History& history, Step newest) {
 
 // While there is room, a step stays for Timing::retention after the next one is shown, so that servers can name any
 // new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
-// of their own that runs out, and from then on only the newest few stay. The others are owed.
+// of their own that runs out, and from then on only the newest few stay, unless they are few anyway. The others
+// are owed.
 void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
   pb::Slots& slots = slots_of(retention, run);
   const bool is_active = !run.has_suspended_at();
@@ -76,7 +78,11 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   Step first = is_active ? inputs.of(run).oldest_owed : newest;
   if (slots.recent_lack_notice()) {
     const bool is_crowded = inputs.disks.crowded || inputs.disks.fullest_share > kReadersShare;
-    first = std::max(first, wants_steps(run, history) && !is_crowded ? oldest_step_to_pin(history, newest) : newest);
+    if (!wants_steps(run, history) || is_crowded) {
+      first = newest;
+    } else if (!PoolRoom(retention, inputs).do_recent_steps_fit_as_waypoints(run)) {
+      first = std::max(first, oldest_step_to_pin(history, newest));
+    }
     const Step oldest_owed = std::max(oldest, is_active ? inputs.of(run).oldest_owed : Step{});
     if (!had_notice) owe_recent_steps(retention, inputs, run.id(), oldest_owed, std::min(first, newest));
   }
@@ -114,24 +120,6 @@ void review_notice(pb::Retention& retention, const RetentionInputs& inputs, cons
     promised.set_expires_ms(inputs.clock_ms + kept.notice_ms());
   }
   slots.set_kept_lack_notice(true);
-}
-
-// An owed step is recomputed from the nearest stored one. So a run that cannot keep all of its recent steps leaves one
-// behind every few seconds, as far as visitors could.
-void leave_waypoint(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
-  const History& history = history_of(inputs.histories, run.id());
-  if (run.hidden() || history.empty() || !slots_of(retention, run).recent_lack_notice()) return;
-  const Step newest = history.end() - 1;
-  std::vector<StepRange> stored{{Step{run.first_step()}, Step{run.first_step()}}};
-  for (const Hold& hold : wanted(retention, run)) {
-    if (hold.has_last() || hold.reason() == Hold::KEPT) stored.push_back(range_of(hold));
-  }
-  const uint64_t since = newest.value - newest_kept_step(stored, history.end()).value_or(newest).value;
-  const double since_s = static_cast<double>(since) * history.typical_step_s();
-  if (since < kMinStepsBetweenWaypoints || since_s < seconds(kTimeBetweenWaypoints)) return;
-  if (PoolRoom(retention, inputs).free_slots(run.id()) < kFreeSlotsForAWaypoint) return;
-  Hold& waypoint = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), newest, 0);
-  waypoint.set_expires_ms(expiry_after(inputs.timing.retention, inputs));
 }
 
 void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
@@ -311,7 +299,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     review_recent_steps(retention, inputs, run, each.has_room_for_recent_steps);
     review_notice(retention, inputs, run, each.has_room_for_notice);
     if (run.has_suspended_at()) continue;
-    leave_waypoint(retention, inputs, run);
+    review_waypoints(retention, inputs, run);
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     // The steps that were under way when a run was paused, stopped or deleted push out no old one. The operator has

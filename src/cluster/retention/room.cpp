@@ -76,6 +76,11 @@ double least_bytes_to_recompute(const pb::Run& run, double step_bytes) {
   return std::min(bytes_to_recompute(run, step_bytes), kStepsOfRoomToRecompute * step_bytes);
 }
 
+// With the waypoints from which that replay starts. The runs share this room.
+double bytes_for_shown_steps(const pb::Run& run, double step_bytes) {
+  return bytes_to_recompute(run, step_bytes) + (ends_soon(run) ? 0 : kReservedWaypoints * step_bytes);
+}
+
 bool is_replay(const pb::ClusterConfig& config, RunId id) {
   const pb::Run* run = find_run(config, id);
   return run != nullptr && run->has_replay();
@@ -144,6 +149,17 @@ double room_for_steps(const RetentionInputs& inputs) {
   return kFullShare * usable - overhead;
 }
 
+double reserved_for_shown_steps(const RetentionInputs& inputs, const std::set<RunId>& except) {
+  double most = 0;
+  for (const pb::Run& run : inputs.config.runs()) {
+    if (run.hidden() || except.contains(run.id()) || !may_advance(run, history_of(inputs.histories, run.id())))
+      continue;
+    const double step = bytes_of(particles_of(inputs.config, inputs.histories, run), copies_of(run));
+    most = std::max(most, bytes_for_shown_steps(run, step));
+  }
+  return most;
+}
+
 // How many steps after `from` the run's schedule asks for.
 uint64_t kept_steps_to_come(const pb::Run& run, uint64_t from) {
   const uint64_t last = run.has_last_step() ? std::max(run.last_step(), from) : UINT64_MAX;
@@ -199,21 +215,25 @@ bool has_room_for_checkpoint(const pb::Retention& retention, const RetentionInpu
 }
 
 RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                        uint64_t particles) {
+                        uint64_t particles, RunId stopped) {
   const Claims others = count_claims(retention, inputs, run.id());
   RoomForRun room{.needed = bytes_of(particles, copies_of_first_step(run)), .uploads = others.uploads};
   room.left = room_for_steps(inputs) - others.lasting - others.least_logs;
-  if (run.has_last_step() && run.last_step() <= run.first_step()) return room;
-
+  const bool advances = !run.has_last_step() || run.last_step() > run.first_step();
   const double step = bytes_of(particles, copies_of(run));
+  const double for_shown_steps = advances ? bytes_for_shown_steps(run, step) : 0;
+  const double taken = room_for_steps(inputs) - room.left;
+  room.left -= std::max(reserved_for_shown_steps(inputs, {run.id(), stopped}) - for_shown_steps, 0.0);
+  if (!advances) return room;
+
   room.needed += step + least_log_bytes(run, particles);
-  room.needed += bytes_to_recompute(run, step);
-  if (!has_own_share(run)) room.left += std::min(others.least_logs, least_log_bytes(run, particles));
+  const double shared_log = has_own_share(run) ? 0 : std::min(others.least_logs, least_log_bytes(run, particles));
+  room.left += shared_log;
   if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
   // The least that it needs must also fit, beside the other runs, on the disks that the loss of a machine leaves.
-  const double least = room.needed - bytes_to_recompute(run, step) + least_bytes_to_recompute(run, step);
+  const double least = room.needed + least_bytes_to_recompute(run, step);
   const double at_risk = ends_soon(run) ? 0 : inputs.disks.share_at_risk;
-  room.needed = std::max(room.needed, (least + at_risk * (room_for_steps(inputs) - room.left)) / (1 - at_risk));
+  room.needed = std::max(room.needed + for_shown_steps, (least + at_risk * (taken - shared_log)) / (1 - at_risk));
   if (run.keep_every() > 0) {
     const uint64_t asked_for = kept_steps_to_come(run, run.first_step());
     room.kept =
@@ -249,6 +269,7 @@ PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs
   const double reserved = std::max(kLastingShare * usable - claims.lasting, 0.0);
   left_now_ = kFullShare * usable - claims.lasting - claims.least_logs - claims.uploads;
   least_logs_ = claims.least_logs;
+  uploads_ = claims.uploads;
   left_to_recompute_ = room_for_steps(inputs) - (claims.lasting - claims.replays) - claims.least_logs;
   left_for_good_ = left_now_ - std::min(reserved, to_keep);
   // An idle pool will be given another run before the pins have ended, and probably one like those that it has.
@@ -327,7 +348,9 @@ double PoolRoom::free_slots(RunId run) const {
 
 size_t PoolRoom::slots_for_latest(RunId run) const {
   if (inputs_.disks.full && does_a_run_advance(inputs_)) return 0;
-  const double slots = (left_now_ - taken_by_pins()) / step_bytes(run) - kStepsOfRoomToRecompute;
+  // They leave all that a replay needs to begin, beside the servers' metadata.
+  const double left = std::min(left_now_, left_to_recompute_ - kForStepsUnderWay * least_logs_);
+  const double slots = (left - taken_by_pins()) / step_bytes(run) - kStepsOfRoomToRecompute;
   return slots < kStepsForLatestToMove ? 0 : static_cast<size_t>(std::min<double>(slots, kStepsForLatest));
 }
 
@@ -346,9 +369,11 @@ bool PoolRoom::has_room_to_recompute(RunId run) const {
 }
 
 // The reports include logs that the stores shorten only when a replay takes their room. So the plan counts too, unless
-// the disks are fuller than such logs can explain.
+// the disks are fuller than such logs can explain. The recent steps that nobody was promised go then too.
 bool PoolRoom::has_room_for_owed_step(RunId run) const {
-  const double planned = (left_now_ - taken_for_a_while()) / step_bytes(run);
+  const double unpromised = bytes_of_recent_steps(
+      [&](const Hold& hold) { return hold.run() == run && hold.notice_ms() == 0 && !hold.has_expires_ms(); });
+  const double planned = (left_now_ - taken_for_a_while() + unpromised) / step_bytes(run);
   if (must_runs_make_way(run)) {
     const double with_runs_at_rest = planned + least_logs_ / step_bytes(run) - kForStepsUnderWay;
     return steps_until_full(run) >= 1 || (!inputs_.disks.crowded && with_runs_at_rest >= 1);
@@ -361,6 +386,50 @@ bool PoolRoom::must_runs_make_way(RunId id) const {
   const pb::Run* run = find_run(inputs_.config, id);
   return run && does_a_run_advance(inputs_) && left_to_recompute_ < least_bytes_to_recompute(*run, step_bytes(id)) &&
          steps_until_full(id) < kStepsOfRoomToRecompute + kForStepsUnderWay;
+}
+
+// The plan decides, since the reports include logs that the stores shorten only when something takes their room. It
+// counts the disks of absent members, and a whole step for each that is visited, so the reports may also allow more.
+double PoolRoom::slots_for_waypoints(RunId run) const {
+  const DiskOutlook& disks = inputs_.disks;
+  if (disks.full) return 0;
+  double one_of_each_run = step_bytes(run);
+  double for_replays = 0;
+  for (const pb::Slots& slots : retention_.slots()) {
+    const pb::Run* other = find_run(inputs_.config, slots.run());
+    if (!other || other->id() == run || other->has_suspended_at()) continue;
+    if (other->has_replay()) {
+      for_replays += (slots.lacks_first_step() ? kMinStepsOfRoomToAdvance : kStepsOfRoomForAReplay) *
+                     step_bytes(other->replay().run());
+    } else if (slots.recent_lack_notice()) {
+      one_of_each_run += step_bytes(other->id());
+    }
+  }
+  const double present =
+      std::min(disks.servers / std::max(static_cast<double>(count_voting(inputs_.config)), 1.0), 1.0);
+  const double absent = disks.servers == 0 ? 0 : (1 - present) * room_for_steps(inputs_);
+  const double for_readers =
+      taken_by_pins() + taken(Rank::served, std::not_fn(is_waypoint)) +
+      bytes_of_recent_steps([&](const Hold& hold) { return hold.run() != run || hold.has_expires_ms(); });
+  const double planned = left_to_recompute_ - absent - uploads_ - for_readers -
+                         std::max(for_replays, kMinStepsOfRoomToAdvance * step_bytes(run));
+  const double reported =
+      taken(Rank::served, is_waypoint) + (free_slots(run) - kMinStepsOfRoomToAdvance) * step_bytes(run);
+  const double within_limit =
+      left_to_submitter(*find_run(inputs_.config, run)) -
+      bytes_of_recent_steps([&](const Hold& hold) { return hold.run() == run && hold.has_expires_ms(); });
+  const double slots = std::min(std::max(planned, reported) / one_of_each_run, within_limit / step_bytes(run));
+  return std::clamp(slots, 0.0, kMaxWaypoints);
+}
+
+// The oldest of them needs bases of its own.
+bool PoolRoom::do_recent_steps_fit_as_waypoints(const pb::Run& run) const {
+  const double step_s = history_of(inputs_.histories, run.id()).typical_step_s();
+  if (!(step_s > 0)) return false;
+  const double steps =
+      std::max(static_cast<double>(count_recent_steps(run)), seconds(inputs_.timing.retention) / step_s);
+  return 1 + steps * log_bytes(run, 1) / step_bytes(run.id()) <=
+         std::min(slots_for_waypoints(run.id()), kReservedWaypoints);
 }
 
 double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {

@@ -15,6 +15,9 @@ namespace driftwell {
 // What one step of this many particles takes on all disks together, at most.
 uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies);
 
+// See waypoints.h. Every other hold of this kind has copies to keep up.
+inline bool is_waypoint(const pb::Hold& hold) { return hold.reason() == pb::Hold::UNPINNED && hold.copies() == 0; }
+
 // Whether any run but a replay wants steps.
 bool does_a_run_advance(const RetentionInputs& inputs);
 
@@ -31,13 +34,14 @@ bool has_room_for_checkpoint(const pb::Retention& retention, const RetentionInpu
 
 // The sizes that decide whether a new run can go on to its end.
 struct RoomForRun {
-  double needed = 0;   // For its first step, its newest, one that is recomputed, and in a long run a checkpoint.
+  double needed = 0;   // For its first step, its newest, one that is recomputed, waypoints, and perhaps a checkpoint.
   double kept = 0;     // For the other steps that it will keep.
   double left = 0;     // What the other runs leave, with those that wait for their turn.
   double uploads = 0;  // The part of that which other uploads take.
 };
+// The run that is `stopped` for it will have no more steps to recompute.
 RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                        uint64_t particles);
+                        uint64_t particles, RunId stopped = 0);
 
 // It keeps the references, and counts once, when it is created. Sizes are bytes on all disks together, and a slot is
 // the room for one step of the run in question.
@@ -72,6 +76,11 @@ class PoolRoom {
   bool has_room_for_owed_step(RunId run) const;
   // Whether faults have taken the room that `submit` reserved for that. The runs then wait while such a replay works.
   bool must_runs_make_way(RunId id) const;
+  // The room for the run's waypoints, with what they take now. It is what all else leaves, beside one such replay.
+  double slots_for_waypoints(RunId run) const;
+  // Whether the run is so slow that all of its recent steps fit in the reserved part of that. They then stay,
+  // unpromised.
+  bool do_recent_steps_fit_as_waypoints(const pb::Run& run) const;
 
   // Whether the steps that the run has made within Timing::retention fit, so that readers need no pin for them.
   bool has_room_for_recent_steps(const pb::Run& run) const;
@@ -93,6 +102,7 @@ class PoolRoom {
   std::vector<pb::Hold> recent_;                            // The holds on more than one recent step.
   mutable std::map<std::string, SubmittedRuns> submitted_;  // Counted when it is first needed.
   double least_logs_ = 0;
+  double uploads_ = 0;
   double left_now_ = 0;           // By the lasting steps, the uploads and the shortest logs.
   double left_for_good_ = 0;      // The same, once the runs have all their kept steps.
   double left_for_pins_ = 0;      // The same, beside logs of full length.

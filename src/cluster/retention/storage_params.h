@@ -119,11 +119,12 @@ constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
 // waiting requests to come back, and then needs a brief pin like any other.
 constexpr std::chrono::seconds kOwedAfterARequest(35);
 constexpr std::chrono::seconds kRecomputedStepStays(5);
-// Owed recent steps get a stored one between them after this much computing, and no sooner than its log would take the
-// room of four. That step, and a replay beside it, must fit.
-constexpr std::chrono::seconds kTimeBetweenWaypoints(7);
-constexpr uint64_t kMinStepsBetweenWaypoints = 48;
-constexpr double kFreeSlotsForAWaypoint = 3;
+// Owed recent steps get a stored one between them after this much computing, if there is room (waypoints.h).
+constexpr std::chrono::seconds kTimeBetweenWaypoints(6);
+constexpr std::chrono::seconds kTimeThatWaypointsCover(30);  // For which a shown step can be asked for.
+constexpr double kReservedWaypoints = 3;
+constexpr double kMaxWaypoints = 6;
+static_assert(kMaxWaypoints * kTimeBetweenWaypoints > kTimeThatWaypointsCover);
 
 // ---- Restoring lost steps (journal/restoring-lost-steps.md). ----
 // Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.

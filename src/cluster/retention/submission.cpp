@@ -124,7 +124,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   if (!takes_over && is_taken(run.name()))
     return refuse(fmt::format("the pool has a run named {} already", run.name()));
   pb::Retention& retention = *config.mutable_retention();
-  if (std::string why = takes_over ? "" : admit_run(retention, inputs, run, particles_of(run)); !why.empty())
+  if (std::string why = takes_over ? "" : admit_run(retention, inputs, run, particles_of(run), old ? old->id() : 0);
+      !why.empty())
     return refuse(why);
   retention.clear_for_refused_run();
   config.set_runs_submitted(config.runs_submitted() + 1);
