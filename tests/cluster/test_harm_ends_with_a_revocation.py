@@ -189,7 +189,7 @@ def test_a_paused_run_loses_its_false_commits_and_stays_paused(tmp_path):
 def test_false_commits_end_even_if_the_disks_have_no_room_for_a_second_run(tmp_path):
     with pool_of(tmp_path, "abc" + HOSTILE, "--disk", "20MB") as labs:
         labs.servers.pop(HOSTILE).kill()
-        labs.operate("submit", "--ic", "plummer:n=60000", "--accuracy", 0.01, "--steps", 10**6)
+        labs.operate("submit", "--ic", "plummer:n=54000", "--accuracy", 0.01, "--steps", 10**6)
         labs.advance(1)
         labs.operate("pause")
         assert "disk space" in labs.operate("submit", "--branch", 0, "--name", "other", check=False).stderr

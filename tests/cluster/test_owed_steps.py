@@ -7,12 +7,12 @@ import time
 import pytest
 
 from support.program import wait_until
-from support.stored_steps import pool_of, status_of, submit_largest_run_and_lose
+from support.stored_steps import (largest_run, lose, overfilled_pool, pool_of, read_a_shown_step, status_of,
+                                  submit_largest_run_and_lose, wait_for_step)
 
 
 def test_a_step_that_a_status_shows_can_be_read_beside_a_run_that_fills_the_disks(tmp_path):
-    with pool_of(tmp_path, "abc", "--disk", "44MB") as labs:
-        labs.operate("submit", "--ic", "merger:n=134000", "--accuracy", 0.01, "--steps", 1900)
+    with overfilled_pool(tmp_path, "abc", "44MB", 134000) as labs:
         labs.advance(20)
         step = status_of(labs)["step"]
         time.sleep(5)
@@ -93,10 +93,10 @@ def test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost(tmp_p
         labs.advance(3)
 
 
-@pytest.mark.parametrize("names, lost", [("abcde", "de"), ("abc", "c")])
-def test_shown_steps_come_back_beside_the_largest_run_after_a_third_of_the_servers_are_lost(tmp_path, names, lost):
-    with pool_of(tmp_path, names, "--disk", "25MB") as labs:
-        submit_largest_run_and_lose(labs, lost)
+@pytest.mark.parametrize("names, lost, particles", [("abcde", "de", 148800), ("abc", "c", 74100)])
+def test_shown_steps_come_back_beside_an_oversized_run_after_a_third_of_the_servers_are_lost(tmp_path, names, lost, particles):
+    with overfilled_pool(tmp_path, names, "25MB", particles) as labs:
+        lose(labs, lost)
         for _ in range(2):
             shown = status_of(labs)
             wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks", 30)

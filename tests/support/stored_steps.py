@@ -120,12 +120,44 @@ def return_on_empty_disks(servers):
         server.start()
 
 
-def submit_largest_run_and_lose(labs, lost):
+def largest_run(labs):
+    """The most particles that `submit` accepts for 1,900 steps."""
     refused = labs.operate("submit", "--ic", "merger:n=900000", "--steps", 1900, check=False)
     needed, room = map(int, re.search(r"at least (\d+) MB of disk space, and the pool has (\d+) MB", refused.stderr).groups())
-    labs.operate("submit", "--ic", f"merger:n={9000 * 97 * room // needed}", "--accuracy", 0.01, "--steps", 1900)
+    return 900000 * room // needed
+
+
+def lose(labs, lost):
     for name in lost:
         labs.advance(3)
         labs.servers.pop(name).kill()
         labs.operate("remove", name, "--force")
     labs.advance(3)
+
+
+def submit_largest_run_and_lose(labs, lost):
+    labs.operate("submit", "--ic", f"merger:n={largest_run(labs) * 97 // 100}", "--accuracy", 0.01, "--steps", 1900)
+    lose(labs, lost)
+
+
+@contextlib.contextmanager
+def overfilled_pool(folder, names, disk, particles):
+    """A pool with a run that its disks would not accept any more, like one that an older release has accepted."""
+    def restart_with(*flags):
+        for server in labs.servers.values():
+            server.kill()
+        for server in labs.servers.values():
+            server.start(*flags)
+        labs.wait_for_members(*names)
+
+    with pool_of(folder, names) as labs:
+        restart_with("--memory", "70MB")  # So the run waits, and none of its steps is promised room on the large disks.
+        labs.operate("submit", "--ic", f"merger:n={particles}", "--accuracy", 0.01, "--steps", 1900)
+        restart_with("--disk", disk)
+        yield labs
+
+
+def read_a_shown_step(labs):
+    step = status_of(labs)["step"]
+    wait_until(lambda: status_of(labs)["oldest"] > step, "the step to leave the disks")
+    return labs.request("a", f"/v1/steps/{step}")

@@ -213,6 +213,7 @@ TEST_F(ReplayListTest, AnOwedStepThatIsWantedForAPinDoesNotQueueWithVisitors) {
 
 TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsLost) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.72, .tight = true};
+  disks.fullest_share = 0.8;  // So no waypoint shortens the replay.
   pass_seconds(100);
   const Step owed{histories[kSecond].newest().step() - 30};
   ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
@@ -229,6 +230,7 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsL
 TEST_F(ReplayListTest, AnOwedStepComesBackIfTheDisksReportRoomForIt) {
   pass_seconds(100);
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
+  disks.fullest_share = 0.8;  // So the step is no waypoint.
   pass_seconds(100);
   const Step owed{histories[kSecond].newest().step() - 5};
   disks.usable_bytes = 3 * bytes_of_a_step(0, 2);

@@ -293,6 +293,7 @@ TEST_F(RetentionPolicyTest, TheFirstPromisesOfAFastRunAndItsKeptStepsCrowdNoDisk
 TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
   start(0, 0);
   set_room_for_steps(10);
+  disks_report = true;
   for (uint64_t now = 12; now <= 300; now += 12) {
     commit_up_to(now);
     ASSERT_TRUE(name(now, "") && find_pin(config.retention(), kRun, {now}, ""));
@@ -306,7 +307,7 @@ TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
 TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
   start(0, 0);
   set_room_for_steps(7);
-  disks.tight = true;
+  disks.tight = disks_report = true;
   commit_up_to(50);
   EXPECT_TRUE(name(50, "") && is_owed(config.retention(), kRun, {50}));
   EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
@@ -657,7 +658,7 @@ TEST_F(RetentionPolicyTest, ARunThatPinsWouldStallIsRefusedAndThePinsRunOut) {
   for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(pin(step, "ada"));
   pb::Run large;
   large.set_id(kRun + 1);
-  const auto admit = [&] { return admit_run(*config.mutable_retention(), inputs(), large, 11 * kParticles); };
+  const auto admit = [&] { return admit_run(*config.mutable_retention(), inputs(), large, 8 * kParticles); };
   EXPECT_THAT(admit(), testing::HasSubstr("end within 62 min"));
   review_holds(*config.mutable_retention(), inputs());
   for (uint64_t step = 1; step <= 20; ++step) EXPECT_FALSE(pin(step, "ada"));
@@ -726,9 +727,9 @@ TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpo
   set_room_for_copies(10.5);
   EXPECT_TRUE(admits(from_a_file(1, 10)));
   EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
-  set_room_for_copies(13.5);
+  set_room_for_copies(19.5);
   EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
-  set_room_for_copies(14.5);
+  set_room_for_copies(20.5);
   EXPECT_TRUE(admits(from_a_file(1, std::nullopt)));
 }
 
