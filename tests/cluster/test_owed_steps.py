@@ -103,3 +103,45 @@ def test_shown_steps_come_back_beside_an_oversized_run_after_a_third_of_the_serv
             assert b"no room to recompute" not in labs.request("a", f"/v1/steps/{shown['step']}").body
             assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
         labs.advance(3)
+
+
+def count_waits_for_room(labs):
+    return sum(labs.log(name).read_text().count("the run waits for room") for name in labs.servers)
+
+
+def test_a_reader_does_not_make_the_largest_run_wait_after_a_server_is_lost(tmp_path):
+    with pool_of(tmp_path, "abcd", "--disk", "25MB") as labs:
+        submit_largest_run_and_lose(labs, "d")
+        before, end = count_waits_for_room(labs), time.monotonic() + 45
+        while time.monotonic() < end:
+            assert b"no room" not in read_a_shown_step(labs).body
+        assert count_waits_for_room(labs) == before
+
+
+def test_the_largest_run_need_not_make_way_for_a_reader_after_two_servers_of_five_are_lost(tmp_path):
+    with pool_of(tmp_path, "abcde", "--disk", "25MB") as labs:
+        submit_largest_run_and_lose(labs, "de")
+        assert b"no room" not in read_a_shown_step(labs).body
+        assert not any("the run waits for room meanwhile" in labs.log(name).read_text() for name in "abc")
+
+
+def test_a_shown_step_comes_back_beside_the_largest_run_after_three_servers_of_six_are_lost(tmp_path):
+    with pool_of(tmp_path, "abcdef", "--disk", "25MB") as labs:
+        submit_largest_run_and_lose(labs, "def")
+        assert b"no room to recompute" not in read_a_shown_step(labs).body
+
+
+def test_the_room_for_shown_steps_goes_neither_to_a_longer_run_nor_to_a_later_one(tmp_path):
+    with pool_of(tmp_path, "abc", "--disk", "25MB") as labs:
+        largest = largest_run(labs)
+        labs.operate("submit", "--ic", f"plummer:n={2 * largest}", "--name", "idle", "--steps", 0)
+        wait_for_step(labs, 0)
+        assert "MB of disk space" in labs.operate("resume", "--steps", 1900, check=False).stderr
+        assert status_of(labs)["run"]["last_step"] == 0
+        labs.operate("delete", "idle")
+        wait_until(lambda: largest_run(labs) >= largest * 0.97, "its room to be free")
+        labs.operate("submit", "--ic", f"plummer:n={largest * 9 // 10}", "--accuracy", 0.01, "--steps", 1)
+        wait_for_step(labs, 1)
+        labs.operate("resume", "--steps", 1900)
+        later = labs.operate("submit", "--ic", f"plummer:n={2 * largest}", "--steps", 0, check=False)
+        assert "MB of disk space" in later.stderr

@@ -227,6 +227,16 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsL
   EXPECT_NE(find_replay(config, kSecond, owed)->id(), id);
 }
 
+TEST_F(ReplayListTest, AReplayStartsFromARecentStepThatStaysOnlyForItsPromise) {
+  const uint64_t last = histories[kSecond].newest().step() - 20;
+  slots_of(*config.mutable_retention(), config.runs(1)).set_oldest_recent(last + 20);
+  pb::Hold& promised = *config.mutable_retention()->add_holds();
+  promised = hold_on_steps(pb::Hold::RECENT, kSecond, {{last - 10}, {last}}, 0);
+  promised.set_expires_ms(clock_ms + 20'000);
+  erase_holds(*config.mutable_retention(), is_waypoint);
+  EXPECT_EQ(route_to(inputs(), config.runs(1), {last + 2}, Sources::any)->from.value, last);
+}
+
 TEST_F(ReplayListTest, AnOwedStepComesBackIfTheDisksReportRoomForIt) {
   pass_seconds(100);
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
@@ -636,6 +646,20 @@ TEST_F(ReplayListTest, ARestorationThatIsOvertakenGoesOn) {
   for (const RunId id : replays) EXPECT_FALSE(find_run(config, id)->has_suspended_at());
   EXPECT_GT(find_run(config, replays[2])->share(), 2 * find_run(config, replays[1])->share());
   EXPECT_NEAR(share_of_the_active_run(), 0.5, 1e-9);
+}
+
+TEST_F(ReplayListTest, NoRestorationRepeatsTheStretchThatItsResumedRunIsRecomputing) {
+  keep({9000, 9950});
+  *unreadable = {{kFirst, {9000}}, {kFirst, {9950}}, {kFirst, {10'000}}};
+  for (const Step step : {Step{9000}, Step{9950}})
+    begin_restoring(config, inputs(), *route_to_lost_steps(inputs(), config.runs(0), {step}, Sources::lasting), kFirst);
+  config.mutable_runs(0)->set_last_step(20'000);
+  activate_run(config, histories, kFirst);
+  RetentionInputs recovering = inputs();
+  recovering.recovery_step = Step{9900};
+  review_replays_after_inventory([this]() -> pb::ClusterConfig& { return config; }, recovering, {});
+  EXPECT_TRUE(is_being_restored(config, kFirst, {9000}));
+  EXPECT_FALSE(is_being_restored(config, kFirst, {9950}));
 }
 
 TEST_F(ReplayListTest, TheRestorationForWhichARunWaitsGoesFirst) {

@@ -158,6 +158,82 @@ TEST_F(RetentionPolicyTest, AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksH
   }
 }
 
+// The largest run that `submit` accepts. Its logs keep the disks two thirds full, until something takes their room.
+class WaypointTest : public RetentionPolicyTest {
+ protected:
+  WaypointTest() {
+    start(0, 0);
+    config.mutable_runs(0)->set_model("plummer");
+    config.mutable_runs(0)->set_last_step(1999);
+    const double needed = room_for_run(config.retention(), inputs(), config.runs(0), kParticles).needed;
+    disks = {.usable_bytes = static_cast<uint64_t>(needed / kFullShare) + 1, .used_share = 0.66, .tight = true};
+    disks.fullest_share = disks.used_share;
+  }
+
+  void pass_seconds(uint64_t seconds) {
+    for (uint64_t left = 1000 * seconds / step_ms; left > 0; --left) {
+      const uint64_t now = histories[kRun].end().value;
+      pb::Commit commit;
+      commit.set_step(now);
+      commit.set_interval_s(static_cast<double>(step_ms) / 1000);
+      commit.mutable_tally()->set_count(particles);
+      histories[kRun].add(commit);
+      RetentionInputs given = inputs();
+      given.clock_ms = now * step_ms;
+      given.oldest_owed = {now - std::min(now, 45'000 / step_ms)};
+      review_holds(*config.mutable_retention(), given);
+    }
+  }
+
+  // The most that must be recomputed for a step of the last 30 s.
+  uint64_t longest_way_ms() const {
+    const uint64_t newest = history_of(histories, kRun).newest().step();
+    uint64_t longest = 0;
+    for (uint64_t step = newest - std::min(newest, 30'000 / step_ms); step <= newest; ++step) {
+      uint64_t way = 0;
+      while (!is_held(config, kRun, {step - way}) && !is_held(config, kRun, {step + way})) ++way;
+      longest = std::max(longest, way);
+    }
+    return longest * step_ms;
+  }
+
+  auto count_waypoints() const { return std::ranges::count_if(config.retention().holds(), is_waypoint); }
+
+  uint64_t step_ms = 100;
+};
+
+class WaypointsAtEachPace : public WaypointTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(WaypointsAtEachPace, EveryShownStepLiesSecondsFromAStoredOne) {
+  step_ms = GetParam();
+  for (int round = 0; round < 30; ++round) {
+    pass_seconds(3);
+    ASSERT_LE(longest_way_ms(), 6000) << round;
+    ASSERT_LE(count_waypoints(), 3);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Milliseconds, WaypointsAtEachPace, testing::Values(50, 300, 1000));
+
+TEST_F(WaypointTest, ASlowRunKeepsAllOfItsRecentSteps) {
+  step_ms = 3000;
+  pass_seconds(120);
+  EXPECT_EQ(longest_way_ms(), 0);
+}
+
+TEST_F(WaypointTest, TheyGiveWayWhileAServerIsAwayOrTheDisksAreFull) {
+  for (disks.servers = 0; disks.servers < 5; ++disks.servers) config.add_members();
+  disks.usable_bytes = disks.usable_bytes * 6 / 5;  // For the servers' metadata.
+  pass_seconds(40);
+  EXPECT_EQ(count_waypoints(), 3);
+  disks.servers = 4;
+  pass_seconds(1);
+  EXPECT_EQ(count_waypoints(), 1);
+  disks.full = true;
+  pass_seconds(1);
+  EXPECT_EQ(count_waypoints(), 0);
+  for (uint64_t step = 0; step < 420; ++step) EXPECT_TRUE(is_promised(step)) << step;
+}
+
 TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {
   start(3, 7);
   for (uint64_t step = 0; step < 400; ++step) {
@@ -722,6 +798,17 @@ class AdmissionTest : public RetentionPolicyTest {
     disks.usable_bytes = static_cast<uint64_t>(copies * bytes_of_steps(1) / 2 / kFullShare);
   }
 };
+
+TEST_F(AdmissionTest, ANewRunDoesNotGetTheRoomInWhichAnotherRecomputesItsSteps) {
+  start(0, 0);
+  commit_up_to(1);
+  const double needed = room_for_run(config.retention(), inputs(), config.runs(0), kParticles).needed;
+  disks.usable_bytes = static_cast<uint64_t>((needed + bytes_of_steps(1)) / kFullShare);
+  EXPECT_FALSE(admits(from_a_file(1, 0)));
+  EXPECT_EQ(admit_run(*config.mutable_retention(), inputs(), from_a_file(1, 0), kParticles, kRun), "");
+  disks.usable_bytes += static_cast<uint64_t>(bytes_of_steps(1));
+  EXPECT_TRUE(admits(from_a_file(1, 0)));
+}
 
 TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpoint) {
   set_room_for_copies(10.5);
