@@ -16,6 +16,7 @@ None of three runs showed a wait, so what is left may be only [that refusal](bug
 
 **The refusal.** The two steps that had been read before still had brief pins. The plan gave those pins room that the servers' metadata and the steps under way need, so too little was left for the next replay. They now leave all of that.
 `submit` also [reserves three waypoints](bug-owed-steps-come-late.md), which give way after a loss. So the largest run need not make way even after two of five servers are lost. `tests/cluster/test_owed_steps.py` has both cases.
+The refusal did not show in every run, so `BriefPinsLeaveTheRoomOfTheReplayBesideTheServersMetadata` checks the arithmetic.
 
 **What is left.** The first step, the run and the replay need the room of four and a quarter steps, and `submit` demands eight. If faults or a lower `--disk` take the difference, one of two promises must break. We let the shown step come back.
 The run stands still for as long as the replay works, which is about as long as the run took from the nearest stored step. A run that release 0.6 has accepted may have the room of only five.

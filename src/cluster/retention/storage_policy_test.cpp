@@ -214,6 +214,17 @@ TEST_P(WaypointsAtEachPace, EveryShownStepLiesSecondsFromAStoredOne) {
 }
 INSTANTIATE_TEST_SUITE_P(Milliseconds, WaypointsAtEachPace, testing::Values(50, 300, 1000));
 
+TEST_F(WaypointTest, BriefPinsLeaveTheRoomOfTheReplayBesideTheServersMetadata) {
+  for (int server = 0; server < 3; ++server) config.add_members();
+  for (uint64_t steps = 8; steps < 16; ++steps) {
+    set_room_for_steps(steps);
+    const RetentionInputs given = inputs();
+    const double left = room_for_run(config.retention(), given, config.runs(0), kParticles).left / bytes_of_steps(1);
+    const auto pins = static_cast<double>(PoolRoom(config.retention(), given).slots_for_latest(kRun));
+    EXPECT_LE(1 + kMinStepsOfRoomToAdvance + kStepsOfRoomToRecompute + pins, left) << steps;
+  }
+}
+
 TEST_F(WaypointTest, ASlowRunKeepsAllOfItsRecentSteps) {
   step_ms = 3000;
   pass_seconds(120);
