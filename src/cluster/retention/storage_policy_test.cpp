@@ -215,6 +215,7 @@ TEST_P(WaypointsAtEachPace, EveryShownStepLiesSecondsFromAStoredOne) {
 INSTANTIATE_TEST_SUITE_P(Milliseconds, WaypointsAtEachPace, testing::Values(50, 300, 1000));
 
 TEST_F(WaypointTest, BriefPinsLeaveTheRoomOfTheReplayBesideTheServersMetadata) {
+  pass_seconds(1);
   for (int server = 0; server < 3; ++server) config.add_members();
   for (uint64_t steps = 8; steps < 16; ++steps) {
     set_room_for_steps(steps);
