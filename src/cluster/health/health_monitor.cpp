@@ -92,7 +92,11 @@ void HealthMonitor::take_join_request(const pb::NodeStatus& status, const std::f
     return is_working(peer) || (asked != asked_to_join_.end() && now - asked->second < context_.suspicion_timeout);
   };
   const size_t stalled = std::count_if(status.stalled_links().begin(), status.stalled_links().end(), is_alive);
-  eligibility_.asks_to_return(server, stalled, now, context_.suspicion_timeout);
+  // A link that is steadily slow stalls nothing while it is idle. But the leader's own link to the server shows it.
+  const net::Overlay& overlay = context_.net.overlay;
+  const bool lags =
+      overlay.health().expected_stall(server) > context_.options.timing.suspicion && !overlay.is_congested();
+  eligibility_.asks_to_return(server, lags ? health::kStallsToFailProbation : stalled, now, context_.suspicion_timeout);
 }
 
 // One server's silence is held against its lab only while others of that lab stall too. Earlier delays are not enough.

@@ -102,6 +102,23 @@ TEST_F(HealthMonitorTest, LinksThatStalledWhileThePoolWasStartingAreHeldAgainstN
   EXPECT_EQ(monitor.eligibility().left_out(), 0);
 }
 
+TEST_F(HealthMonitorTest, ALabWhoseRoundTripsStayLongDoesNotPassItsProbation) {
+  begin_epoch(1);
+  pb::NodeStatus status;
+  *status.mutable_server() = server(1, 0);
+  const auto returns_within = [&](Duration span) {
+    for (const Instant end = pool.now() + span; pool.now() < end;) {
+      pool.run(300ms);
+      monitor.take_join_request(status, [](ServerId) { return true; });
+    }
+    return monitor.eligibility().may_work(id(1, 0));
+  };
+  pool.expected_stalls[id(1, 0)] = 1500ms;
+  EXPECT_FALSE(returns_within(1min));
+  pool.expected_stalls[id(1, 0)] = 300ms;
+  EXPECT_TRUE(returns_within(4s));
+}
+
 TEST_F(HealthMonitorTest, ALabThatStallsIsNamedBeforeItIsRelieved) {
   EXPECT_TRUE(monitor.servers_of_stalling_lab().empty());
   pb::Delays delays;

@@ -121,7 +121,6 @@ void ConnectionPool::tick() {
   call_own_address();
 }
 
-// A queue toward a single peer may be at that peer's end.
 void ConnectionPool::watch_queues() {
   constexpr Duration kInUseFor = 3 * kTick;
   constexpr Duration kLossRemembered = 2s;  // A step's bursts overflow the queue, and TCP then pauses.
@@ -132,23 +131,24 @@ void ConnectionPool::watch_queues() {
   }
   // TCP may put off the acknowledgement of a lone packet for 40 ms. Busy links that were sound took at most 20.
   const Duration long_queue = clock_.now() < sending_bulk_until_ ? 25ms : 50ms;
-  size_t in_use = 0;
-  size_t queued = 0;
+  std::vector<LinkQueue> queues;
   for (const auto& [id, peer] : peers_) {
-    if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
+    if (!peer.link) continue;
     Link& link = *peer.link;
     const TcpDelivery& delivery = link.delivery();
+    queues.push_back({.lab = link.identity->lab, .is_full = delivery.queueing_delay() > long_queue});
+    if (clock_.now() - link.last_packet > kInUseFor) continue;
     const bool is_timed =
         delivery.is_known() && clock_.now() - std::max(link.last_acknowledgement(), link.last_read()) <= kInUseFor;
     if (std::exchange(link.retransmissions, delivery.retransmissions) != delivery.retransmissions) {
       link.lossy_until = clock_.now() + kLossRemembered;
     }
     const bool drops_packets = clock_.now() < link.lossy_until;
-    in_use += is_timed || drops_packets ? 1 : 0;
-    queued += (is_timed && delivery.queueing_delay() > long_queue) || drops_packets ? 1 : 0;
+    queues.back().is_in_use = is_timed || drops_packets;
+    queues.back().is_full |= drops_packets;
   }
   counters_.is_held_back = std::exchange(has_held_back_, false);  // The kernel sees nothing of that queue.
-  counters_.is_congested = counters_.is_held_back || (queued >= 2 && 2 * queued > in_use);
+  counters_.is_congested = counters_.is_held_back || is_own_end_congested(queues, greeting_.lab());
 }
 
 void ConnectionPool::publish_state_of_links() {

@@ -27,4 +27,18 @@ TcpDelivery measure_delivery(int socket) {
           microseconds(info.tcpi_rttvar), info.tcpi_total_retrans};
 }
 
+// A queue toward a single peer may be at that peer's end. So may those toward one lab, if the way to another is free.
+bool is_own_end_congested(std::span<const LinkQueue> links, std::string_view own_lab) {
+  const auto is_queued = [](const LinkQueue& link) { return link.is_in_use && link.is_full; };
+  const auto queued = std::ranges::count_if(links, is_queued);
+  if (queued < 2 || 2 * queued <= std::ranges::count_if(links, &LinkQueue::is_in_use)) return false;
+  const std::string_view lab = std::ranges::find_if(links, is_queued)->lab;
+  const auto is_queued_elsewhere = [&](const LinkQueue& link) { return is_queued(link) && link.lab != lab; };
+  const auto is_a_free_way_out = [&](const LinkQueue& link) {
+    return !link.is_full && link.lab != lab && link.lab != own_lab;
+  };
+  return lab == own_lab || std::ranges::any_of(links, is_queued_elsewhere) ||
+         std::ranges::none_of(links, is_a_free_way_out);
+}
+
 }  // namespace driftwell

@@ -2,6 +2,9 @@
 // CPU at either end plays no part.
 #pragma once
 
+#include <span>
+#include <string_view>
+
 #include "env/runtime.h"
 
 namespace driftwell {
@@ -21,5 +24,13 @@ struct TcpDelivery {
   Duration expected_stall() const;
 };
 TcpDelivery measure_delivery(int socket);
+
+struct LinkQueue {
+  std::string_view lab;  // At the far end.
+  bool is_in_use = false;
+  bool is_full = false;  // When it was last in use.
+};
+// Whether the queues on a server's links are at its own end.
+bool is_own_end_congested(std::span<const LinkQueue> links, std::string_view own_lab);
 
 }  // namespace driftwell
