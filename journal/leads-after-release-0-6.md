@@ -18,13 +18,13 @@ The authors of those fixes and their testers (all models) named these. None has 
 **Waits and limits**
 
 - `remove` of a dead server took 42 s just after another's `leave`, against 4 s in 0.6.
-- A large side run gets no grace for its first copies, and stalling links are judged only by the active run. A side run that repeats a step still opens a new epoch.
+- A large side run gets no grace for its first copies.
 - During a track through 20,000 kept steps, an unoptimised build on shared cores kept 28 of 52 steps a second, where four fifths are promised.
 - A submitter's own client can reuse the ID of its own deleted run. A hostile member can cause rechecks without a signed sample.
 
 **Seen once by testers of the later fixes**
 
-- A pool of 54 servers on three cores broke four rules of availability, perhaps by overload. A server under `ulimit -v` ended epoch after epoch.
+- A pool of 54 servers on three cores broke four rules of availability, perhaps by overload.
 - `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB.
 
 **Tests**

@@ -358,6 +358,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Idle links were closed and dialled again at once](idle-links-never-close.md)
 - [Large messages were sent several times](large-messages-sent-again.md)
 - [`resume --steps` succeeded, and the run went beyond that step](last-step-overshot.md)
+- [A server under `ulimit -v` ended epoch after epoch](limit-on-address-space-ignored.md)
 - [A link whose round trip grew stayed slow for minutes](longer-round-trip-narrows-the-window.md)
 - [A server with a low `--bandwidth` was thrown out for good](low-bandwidth-keeps-a-server-out.md)
 - [The other servers could exceed `--memory` while one was leaving, barred or too slow](memory-while-a-server-leaves.md)

@@ -58,7 +58,7 @@ Credentials open_credentials(const ServerConfig& config) {
 }
 
 uint64_t usable_memory_bytes(const ServerConfig& config) {
-  return config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes();
+  return config.memory_bytes > 0 ? config.memory_bytes : memory_bytes_for_this_process();
 }
 
 pb::Server describe(const ServerConfig& config, const Identity& identity) {
@@ -195,7 +195,7 @@ class Server {
     // The run may fill most of an owner's limit, but seldom most of a machine. If it does, the account allows less.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
-                             : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
+                             : std::min(memory_bytes_for_this_process() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
     query.limit_bytes = usable_memory_bytes(config_);
     if (config_.memory_bytes == 0) query.spare_memory_bytes = query.memory_bytes / 2;
     if (config_.query_share) query.cpu_share = *config_.query_share;

@@ -94,7 +94,7 @@ std::string check_cpu(const ServerConfig& config) {
         "pass the host's CPU through",
         kSlowdownWithoutFastArithmetic);
   }
-  const uint64_t memory_bytes = config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes();
+  const uint64_t memory_bytes = config.memory_bytes > 0 ? config.memory_bytes : memory_bytes_for_this_process();
   return fmt::format("{} threads and {:.1f} GB of memory", config.threads, static_cast<double>(memory_bytes) / 1e9);
 }
 

@@ -24,6 +24,14 @@ std::string first_line(const char* path) {
   return line;
 }
 
+// As `ulimit -v` and `ulimit -d` set it, and many batch systems. It is RLIM_INFINITY if there is none.
+uint64_t limit_on_address_space() {
+  rlimit all{}, data{};
+  ::getrlimit(RLIMIT_AS, &all);
+  ::getrlimit(RLIMIT_DATA, &data);
+  return std::min(all.rlim_cur, data.rlim_cur);
+}
+
 // Grows the heap ahead of its use, which costs no memory, and asks for huge pages there. Most kernels give them only to
 // those who ask, and malloc asks only if told to before the program starts.
 void put_heap_on_huge_pages(size_t bytes) {
@@ -53,6 +61,14 @@ unsigned available_cores() {
 uint64_t physical_memory_bytes() { return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize(); }
 
 uint64_t available_memory_bytes() { return std::min(physical_memory_bytes(), read_group_limits().memory_bytes); }
+
+// Each thread's stack counts whole against the address space. An idle server has about 24 threads.
+uint64_t memory_bytes_for_this_process() {
+  constexpr uint64_t kStackBytes = 8 << 20, kThreadsBesideComputing = 48;
+  const uint64_t limit = limit_on_address_space();
+  const uint64_t stacks = (kThreadsBesideComputing + 2 * uint64_t{available_cores()}) * kStackBytes;
+  return std::min(available_memory_bytes(), limit - std::min(stacks, limit / 4 * 3));
+}
 
 void set_thread_niceness(int niceness) {
   ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);
@@ -106,7 +122,8 @@ void tune_process(unsigned threads) {
   ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, kKeepFreeBytes);
   ::mallopt(M_ARENA_MAX, static_cast<int>(threads));
-  put_heap_on_huge_pages(kKeepFreeBytes - kKeepFreeBytes / 16);
+  // Under a limit, that could leave no room for the threads' stacks.
+  if (limit_on_address_space() == RLIM_INFINITY) put_heap_on_huge_pages(kKeepFreeBytes - kKeepFreeBytes / 16);
 }
 
 }  // namespace driftwell

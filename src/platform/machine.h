@@ -16,6 +16,8 @@ unsigned available_cores();
 uint64_t physical_memory_bytes();
 // The machine's memory, or less if a control group of this process has a limit.
 uint64_t available_memory_bytes();
+// Or less again, if a limit on its address space leaves less.
+uint64_t memory_bytes_for_this_process();
 // What a server that may use this much memory offers to runs. The rest is for the process itself and for its clients.
 uint64_t memory_for_particles(uint64_t memory_bytes);
 
