@@ -13,7 +13,7 @@ namespace driftwell {
 namespace {
 
 // Returns how many slices are near a particle on average.
-double check_outlines(const std::string& model, size_t slice_count, double accuracy) {
+double check_outlines(const std::string& model, size_t slice_count, double accuracy, double share_allowed = 0.5) {
   const InitialConditions initial = open_initial_conditions(fmt::format("{}:n={}", model, 1000 * slice_count), {});
   Physics physics = initial.physics;
   physics.accuracy = accuracy;
@@ -45,7 +45,9 @@ double check_outlines(const std::string& model, size_t slice_count, double accur
       ++near;
       potential += potential_of(slices[i], target.id);
     }
-    EXPECT_NEAR((potential + potential_of(points, std::nullopt)) / potential_of(all, target.id), 1, accuracy) << model;
+    EXPECT_NEAR((potential + potential_of(points, std::nullopt)) / potential_of(all, target.id), 1,
+                share_allowed * accuracy)
+        << model;
   }
   return near / kTargets;
 }
@@ -54,9 +56,11 @@ TEST(SliceOutline, MeetsTheAccuracyAndLeavesMostSlicesFar) {
   constexpr int kSlices = 128;
   for (const char* model : {"merger", "collapse", "galaxy"}) {
     for (const double accuracy : {1e-3, 1e-5}) check_outlines(model, 16, accuracy);
-    EXPECT_LT(10 * check_outlines(model, kSlices, 1e-3), kSlices) << model;
-    EXPECT_LT(3 * check_outlines(model, kSlices, 1e-5), kSlices) << model;
+    EXPECT_LT(check_outlines(model, kSlices, 1e-3), 5) << model;
   }
+  EXPECT_LT(check_outlines("merger", kSlices, 1e-5), 37);
+  EXPECT_LT(check_outlines("galaxy", kSlices, 1e-5), 29);
+  EXPECT_LT(check_outlines("collapse", kSlices, 1e-5, /*share_allowed=*/0.9), 15);
 }
 
 TEST(SliceOutline, RefusesSumsThatAreNone) {
