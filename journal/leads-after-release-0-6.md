@@ -19,6 +19,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 - `remove` of a dead server took 42 s just after another's `leave`, against 4 s in 0.6.
 - A large side run gets no grace for its first copies.
+- A side run that repeats a step opens a new epoch, [by design](bugs/spoiled-step-leaves-no-doubt.md). The other runs first commit their steps under way, and then wait for that opening.
 - During a track through 20,000 kept steps, an unoptimised build on shared cores kept 28 of 52 steps a second, where four fifths are promised.
 - A submitter's own client can reuse the ID of its own deleted run. A hostile member can cause rechecks without a signed sample.
 
