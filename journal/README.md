@@ -224,7 +224,7 @@ Entries from the first release use some words that have since changed. [Plain na
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
-- [A replacement goes ahead after snapshots have been skipped](bugs/replacement-ignores-skipped-snapshots.md)
+- [A revoked token's series stay if its name gets a new token at once (open)](bug-series-outlast-a-replaced-token.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
@@ -253,8 +253,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
-- [After a crash during a copy, new snapshots can have one copy for a minute](bugs/sound-heir-rests.md)
-- [Snapshots that were taken away are written again once their servers are removed](bugs/removal-forgets-archived-snapshots.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)

@@ -304,10 +304,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An old snapshot file with a damaged header was served while other servers were down](old-header-with-no-witness.md)
 - [During an upgrade, servers of 0.6 were removed with the snapshots of deleted runs](old-servers-were-removed-with-deleted-runs-snapshots.md)
 - [Damage to a snapshot of an older version went unnoticed](old-snapshots-are-taken-on-trust.md)
+- [The overdue snapshots of a fast run never caught up](overdue-snapshots-never-caught-up.md)
 - [A branch's list of snapshots did not wait for that of the parting step](parting-snapshot-not-pending.md)
 - [A deleted parent's snapshot of the parting step was not looked after](parting-snapshot-was-forgotten.md)
+- [Snapshots that were taken away are written again once their servers are removed](removal-forgets-archived-snapshots.md)
 - [The removal of a server that was down took the last sound copy of a snapshot](removal-took-the-last-sound-copy-of-a-snapshot.md)
 - [Repeating `run` after skipped snapshots gave status 0](repeated-run-hid-skipped-snapshots.md)
+- [A replacement goes ahead after snapshots have been skipped](replacement-ignores-skipped-snapshots.md)
 - [A snapshot that was written again was listed before it had its copies](rewritten-snapshot-had-one-copy.md)
 - [`run` ended with status 0 and no word when its snapshots were skipped](run-hid-skipped-snapshots.md)
 - [While any server was down, a lost file of a snapshot was not noticed](silent-server-excused-a-lost-file.md)
@@ -322,6 +325,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
 - [Snapshots were skipped although some servers had room](snapshots-skipped-with-room-left.md)
 - [Rot in a snapshot's file was found only after a day](snapshots-were-not-scrubbed.md)
+- [After a crash during a copy, new snapshots can have one copy for a minute](sound-heir-rests.md)
 - [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
 - [A submitter's tiny snapshots took forty times its `--disk`](tiny-snapshots-passed-a-submitters-disk.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
@@ -398,6 +402,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A host took the ID of its finely sampled satellite](host-took-its-satellites-id.md)
 - [Lists of IDs timed out in a run that began from a sample](ids-of-a-sample-crowded-the-table.md)
 - [A late deletion ended a series that was ordered afterwards](late-deletion-ended-a-new-series.md)
+- [An order that its client had given up revived a deleted series](late-order-revived-a-series.md)
 - [A logarithmic axis over negative values overflowed a signed integer](logarithm-of-a-negative-value.md)
 - [Long polls outlived their clients](long-polls-outlived-their-clients.md)
 - [One track through many kept steps stalled every server](long-track-stalled-the-run.md)
@@ -427,6 +432,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
 - [A series of groups that followed one dropped `since`](series-of-groups-dropped-since.md)
 - [A series of pictures of histograms never got a row](series-of-histogram-pictures-hung.md)
+- [A series that was deleted and ordered again kept its old rows](series-ordered-again-kept-its-rows.md)
 - [A series was given out as whole while one server had it](series-was-given-out-with-one-copy.md)
 - [The files of series were not scrubbed](series-were-not-scrubbed.md)
 - [One client's hang-up cut another's download](shared-download-was-cut.md)

@@ -4,7 +4,10 @@ import contextlib
 import json
 import os
 import shutil
+import signal
+import socket
 import time
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -191,6 +194,19 @@ def test_a_server_on_an_old_disk_lists_only_what_is_true(start, tmp_path):
     assert {one["id"] for one in json.loads(first_verdict(pool, "/v1/series", server).body)["series"]} == new
     restart_with(server, backup)
     assert first_verdict(pool, f"/v1/series/{old[0]}", server).status == 404
+
+
+def test_an_order_whose_client_gave_up_makes_no_series(start):
+    pool = start()
+    late, other = pool.servers[:2]
+    address = urllib.parse.urlsplit(late.url)
+    os.kill(late.pid, signal.SIGSTOP)
+    with socket.create_connection((address.hostname, address.port)) as connection:
+        connection.sendall(f"POST {target('series', query='sums')} HTTP/1.1\r\nHost: pool\r\n"
+                           f"Authorization: Bearer {pool.token}\r\nContent-Length: 0\r\n\r\n".encode())
+    os.kill(late.pid, signal.SIGCONT)
+    time.sleep(5)
+    assert listed(pool, other) == {}
 
 
 def test_a_failed_order_from_a_fast_clock_does_not_undo_a_later_deletion(start, tmp_path):

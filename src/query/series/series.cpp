@@ -90,6 +90,7 @@ HttpResponse Series::answer_order(const PoolAccess& pool, const HttpRequest& req
   request.budget->charge(query_params::kSecondsPerChange);
   const SeriesOrder earlier = orders_.look_up(id);
   const bool stands = earlier.definition && earlier.state.stage() != State::FAILED;
+  if (!request.is_awaited()) throw ClientGone();  // Its client has given up, and may have deleted the series since.
   const State state = stands ? earlier.state : orders_.admit(series, earlier);
   orders_.publish(state, &series);  // An earlier request may have reached only a few servers.
   Json answer = describe(series, state);
