@@ -9,6 +9,9 @@
 **The fix.** A row's checksum includes the number of its order, and a server takes no rows from one that has another order.
 We did not put the number in the salt that servers compare, since a keeper of 0.6 could then share no rows with an upgraded one.
 
+**What failed.** A tester of this fix found that a paused server went on computing for the old order, so the new one got no rows. A computation now ends with its order
+(`test_a_series_goes_on_if_its_computing_server_missed_a_deletion_and_a_new_order`).
+
 **The cost.** One optional field. A server of 0.6 still keeps its rows, so order such a series again only when all are upgraded.
 
 **The test.** `test_a_series_that_is_ordered_again_at_once_is_computed_anew` in `tests/cluster/test_series_through_an_upgrade.py`.

@@ -209,6 +209,29 @@ def test_an_order_whose_client_gave_up_makes_no_series(start):
     assert listed(pool, other) == {}
 
 
+def test_a_series_goes_on_if_its_computing_server_missed_a_deletion_and_a_new_order(start):
+    pool = start()
+    paths = [target("series", query="sums", to=last) for last in range(6, 15)]
+    orders = [change(pool, "POST", path) for path in paths]
+    wait_until(lambda: all(keepers(pool.servers, each["id"]) for each in orders), "their first rows")
+    paused, other = pool.servers[:2]
+
+    def order_again(path, old):
+        change(pool, "DELETE", f"/v1/series/{old['id']}?order={old['order']}", other)
+        change(pool, "POST", path, other)
+
+    os.kill(paused.pid, signal.SIGSTOP)
+    time.sleep(3)
+    with ThreadPoolExecutor(len(paths)) as threads:
+        list(threads.map(order_again, paths, orders))
+    os.kill(paused.pid, signal.SIGCONT)
+    wait_until(lambda: pool.request("/v1/series", paused).status == 200, "its return")
+    time.sleep(10)  # The servers that stood in for it hand its series back.
+    Runs(pool).operate("resume", "--steps", 4)
+    for each in orders:
+        wait_until(lambda: pool.request(f"/v1/series/{each['id']}?step=4").status == 200, "a new row", 60)
+
+
 def test_a_failed_order_from_a_fast_clock_does_not_undo_a_later_deletion(start, tmp_path):
     pool = start()
     fast, *others = pool.servers

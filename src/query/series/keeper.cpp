@@ -87,7 +87,7 @@ void SeriesKeeper::review_all(const PoolView& view) {
   for (auto& [id, computation] : computations_) {
     const SeriesOrder order = orders_.find(id);
     if (!order.definition || order.state.stage() != State::OPEN || is_dormant(*view.config, *order.definition) ||
-        computation.revocations != distrust_checksum(*view.config))
+        computation.revocations != distrust_checksum(*view.config) || computation.order != order.state.order())
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
@@ -241,6 +241,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
     computation.asker.user = order.definition->owner();
     computation.asker.is_series = true;
     computation.revocations = rows->salt();
+    computation.order = order.state.order();
     computation.thread = pool_.watch.threads().start([this, order, &computation] {
       try {
         compute(order, computation.asker);

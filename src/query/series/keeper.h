@@ -51,6 +51,7 @@ class SeriesKeeper {
   struct Computation {
     Asker asker;
     uint64_t revocations = 0;
+    uint64_t order = 0;
     std::atomic<bool> is_over = false;
     Threads::Handle thread;
   };
