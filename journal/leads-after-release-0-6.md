@@ -26,6 +26,9 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 - A pool of 54 servers on three cores broke four rules of availability, perhaps by overload. A server under `ulimit -v` ended epoch after epoch.
 - `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB.
+- A recovered run's step 0 gave 503 for 3 s while the status showed no shortage. Deleting a run during `revoke server` cuts its checks short, with a warning.
+- By reading, `revoke` may accuse an honest server whose history is thinned differently, and digests that are briefly out of reach may fail a series for good.
+- By reading, `delete` overlooks skipped snapshots beyond the 1,000 that are listed. It also goes ahead if the writer of a mended snapshot dies before its file is copied.
 
 **Tests**
 
