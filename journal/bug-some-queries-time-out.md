@@ -4,6 +4,13 @@
 
 **How it shows.** On 80 machines, 20 of 20,916 [got no answer](why-queries-wait.md), mostly `centres` and large cutouts.
 
-**What is left to do.** No fix was tried.
+**The likely causes.** All 20 ended with the client's own timeout. For the 15 of the worse day, its report blames the queues of wide, bulk and lookup work nine times, slow disks three times, and sorting or rebuilding three times.
+A large cutout took 11 s at the median and 25 s at the 90th percentile, against the client's 30 s. `centres` needs several rounds of scans, and waits in the holders' queues in each.
 
-**The test.** None yet.
+**What was tried.** Three local servers ran 600,000 particles, while other tokens asked for `centres` without a pause. One more such query took 0.8 to 2 s without them, 3.3 s beside 12 tokens, and 13.9 and 14.7 s beside 72. None timed out.
+We then gave its later rounds the urgency of small queries. It took 12.6 s beside 72 tokens, while a plain sum took 10.7 s instead of 6.5 and 8.6 s. The machine was crowded, so that shows no gain.
+The change would also let wide work hold up small queries, and was undone.
+
+**What is left to do.** The queries have to become faster, which only a day on real machines can show.
+
+**The test.** None, since we could not make a query time out on one machine.

@@ -29,10 +29,14 @@ The store [has since stopped](slots-and-leases.md#many-kept-steps) looking at al
 The first three are gone, and the leader now rests for 50 microseconds a step between inventories. The kept steps may take a sixteenth of the smallest member's memory.
 
 Two servers then ran 100 particles and kept every step, in a build with little optimisation on two busy cores. A step took 6.5 ms of CPU at first, 6.8 ms up to 10,000 kept steps, and 6.4 to 8.0 ms from there to 55,000, where we stopped.
-Each server grew by 1.9 kB a step. **No run has reached 100,000.** The pace fell from 168 to 69 steps a second, and gaps of up to 6 s appeared, but most of that came when two more pools were started on the same cores.
+Each server grew by 1.9 kB a step. The pace fell from 168 to 69 steps a second, and gaps of up to 6 s appeared, but most of that came when two more pools were started on the same cores.
 
 Those two pools had three servers and 300 particles each, and went on side by side, one with 10,000 kept steps and one with two. Over six periods of 12 s, a step took 13.6 and 14.3 ms of CPU. Their paces varied twofold, so this shows no cost but cannot resolve 5%.
 
 The faster thinning met a cached end of the history that another change had added at the same time. Together they stopped every run at step 512, until the next merge. Neither change had been tested with the other.
+
+**A trial up to the limit.** Two optimised servers on a crowded machine ran 16 particles, and kept all of 99,991 steps in twelve minutes, with no alert in any of twelve statuses. The pace fell from 183 steps a second in the first minute to 133 in the eleventh.
+Each server grew by about 1.6 kB a step, to about 200 MB, and a status by 6 bytes a step, to 590 kB. So the disks alone cannot be the limit: a million steps would take 1.6 GB of every server's memory, and 6 MB in each status.
+We did not raise the limit, since servers of release 0.6 list no more than 125,000 steps of a range, and the paging that would end it has not been written.
 
 The alert names the limit. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.

@@ -7,7 +7,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 - A removal trusts that a living run's snapshot can be written again. If that replay fails, there is only an alert. No alert comes if both copies of a deleted run's file go at once.
 - A leader of 0.6 enforces none of the new guards, and only partly guards retries.
 - A series' rows that 0.6 wrote can still be swapped unnoticed. A `DELETE` of a series without `order=` that a proxy holds up can end a later order.
-- A flipped bit is not noticed in forces and trees, in black holes' paths, or in a record between its making and its writing.
+- A flipped bit is not noticed in forces and trees, or in black holes' paths, unless an audit meets it. One in a change between its making and its writing is found only later, by a read or by the scrub (`TheScrubFindsAChangeThatMissesItsDigestAndReplaysEachLogOnce`).
 - If a member never returns from an upgrade from 0.5, its snapshots stay incomplete, and no alert names them. That showed in three runs.
 
 **Answers**
