@@ -51,6 +51,12 @@ Step oldest_step_to_pin(const History& history, Step newest) {
   return step;
 }
 
+// Whether the changes of its recent steps alone take more than the reserved waypoints. That needs no count of the room.
+bool is_fast(const History& history, const Timing& timing) {
+  return seconds(timing.retention) * kChangeBytesPerParticle >
+         kReservedWaypoints * kPackedBytesPerParticle * history.typical_step_s();
+}
+
 // While there is room, a step stays for Timing::retention after the next one is shown, so that servers can name any
 // new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
 // of their own that runs out, and from then on only the newest few stay, unless they are few anyway. The others
@@ -80,7 +86,7 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
     const bool is_crowded = inputs.disks.crowded || inputs.disks.fullest_share > kReadersShare;
     if (!wants_steps(run, history) || is_crowded) {
       first = newest;
-    } else if (!PoolRoom(retention, inputs).do_recent_steps_fit_as_waypoints(run)) {
+    } else if (is_fast(history, inputs.timing) || !PoolRoom(retention, inputs).do_recent_steps_fit_as_waypoints(run)) {
       first = std::max(first, oldest_step_to_pin(history, newest));
     }
     const Step oldest_owed = std::max(oldest, is_active ? inputs.of(run).oldest_owed : Step{});

@@ -428,8 +428,8 @@ bool PoolRoom::do_recent_steps_fit_as_waypoints(const pb::Run& run) const {
   if (!(step_s > 0)) return false;
   const double steps =
       std::max(static_cast<double>(count_recent_steps(run)), seconds(inputs_.timing.retention) / step_s);
-  return 1 + steps * log_bytes(run, 1) / step_bytes(run.id()) <=
-         std::min(slots_for_waypoints(run.id()), kReservedWaypoints);
+  const double slots = 1 + steps * log_bytes(run, 1) / step_bytes(run.id());
+  return slots <= kReservedWaypoints && slots <= slots_for_waypoints(run.id());
 }
 
 double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {

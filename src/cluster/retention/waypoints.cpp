@@ -43,9 +43,12 @@ void give_up_oldest(pb::Retention& retention, RunId run, double to_keep) {
 void review_waypoints(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const History& history = history_of(inputs.histories, run.id());
   if (run.hidden() || history.empty() || !slots_of(retention, run).recent_lack_notice()) return;
+  const double since_s =
+      static_cast<double>(steps_since_a_stored_one(retention, run, history)) * history.typical_step_s();
+  // Counting the room reads all of the pool's runs.
+  if (since_s < seconds(kTimeBetweenWaypoints) && holds_of(retention, run.id(), Hold::UNPINNED).empty()) return;
   const double slots = std::floor(PoolRoom(retention, inputs).slots_for_waypoints(run.id()));
-  const auto since = static_cast<double>(steps_since_a_stored_one(retention, run, history));
-  const bool is_due = since * history.typical_step_s() >= seconds_between(slots);
+  const bool is_due = since_s >= seconds_between(slots);
   const bool leaves_one = is_due && slots >= 1 && !inputs.disks.crowded && inputs.disks.fullest_share <= kCrowdedShare;
   give_up_oldest(retention, run.id(), leaves_one ? slots - 1 : slots);
   if (!leaves_one) return;
