@@ -41,6 +41,11 @@ The second log shows a new waste. In those 120 s, replays began 143 stints, and 
 
 **That waste is mended.** A restoring replay that is overtaken now goes on, on a very small share and the idle time, as far as places and memory are free. `ARestorationThatIsOvertakenGoesOn` checks it.
 With a fifth of the share for such replays, a step that a client was reading came later than its test allows, so they get 4%.
-The campaign has not been run with this change. Just before it, on cores that were overloaded more than tenfold, it missed the same limit again.
+
+**Two more runs** of the campaign with seed 306 both stalled at that loss, their 16th fault. The machine's load was over 100 on 32 cores.
+
+- In the first, the run waited two minutes for its newest step, while [a replay computed the same stretch beside it](bugs/restoration-repeats-its-runs-recovery.md). That is mended.
+- In the second, with that fix and little optimisation, the run went on, and all but one of the lost steps were back after 167 s. But a client had by then waited 120 s for a step that lay nine steps from a stored one.
+  Its replay began only 142 s after the loss. By reading, shorter replays that were also in demand kept overtaking it, while a long one had the place of the oldest. Ranking those in demand by their age is the next thing to try.
 
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.
