@@ -67,6 +67,7 @@ class DelayLedgerTest : public testing::Test {
   std::optional<Culprit> after(Duration span, const std::vector<Accusation>& accusations, bool steps_are_late = true) {
     for (const Instant end = now_ + span; now_ < end; now_ += 50ms) {
       for (const Accusation& each : accusations) ledger_.report(each.accuser, {each.accused}, now_, kTimeout);
+      ledger_.note_own_work(kLeader, own_work_in_a_tick_);
       ledger_.tick(now_, kTimeout, steps_are_late, places_);
     }
     for (const Accusation& each : accusations) ledger_.report(each.accuser, {}, now_, kTimeout);
@@ -76,6 +77,7 @@ class DelayLedgerTest : public testing::Test {
   static constexpr Duration kTimeout = 1s;
   const ServerPlaces places_ = five_labs();
   Instant now_ = 1h;
+  Duration own_work_in_a_tick_{};
   DelayLedger ledger_{now_};
 };
 
@@ -85,6 +87,19 @@ TEST_F(DelayLedgerTest, BriefStallsOfOneLabAddUp) {
     after(200ms, {});
   }
   EXPECT_EQ(after(600ms, {{23, 50}})->party, Party{.lab = "lab2"});
+}
+
+TEST_F(DelayLedgerTest, TheLeadersOwnWorkIsNoStallOfItsLinks) {
+  const std::vector<Accusation> of_the_leader{{20, kLeader}, {30, kLeader}, {40, kLeader}};
+  own_work_in_a_tick_ = 45ms;
+  EXPECT_FALSE(after(60s, of_the_leader));
+  own_work_in_a_tick_ = 1ms;
+  EXPECT_TRUE(after(2s, of_the_leader));
+}
+
+TEST_F(DelayLedgerTest, ABusyLeaderExcusesNoOtherLink) {
+  own_work_in_a_tick_ = 50ms;
+  EXPECT_TRUE(after(2s, {{30, 20}, {40, 20}}));
 }
 
 TEST_F(DelayLedgerTest, RareHiccupsAreForgotten) {

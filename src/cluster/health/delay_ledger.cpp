@@ -30,30 +30,40 @@ void DelayLedger::report(ServerId accuser, std::vector<ServerId> accused, Instan
   reports_[accuser] = {std::move(accused), now + times(2 * health::kReportEvery, suspicion_timeout)};
 }
 
+void DelayLedger::note_own_work(ServerId leader, Duration time) {
+  leader_ = leader;
+  own_work_ = time;
+}
+
 void DelayLedger::tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places,
                        Duration usual_step) {
   steps_are_late_ = steps_are_late;
   usual_step_ = usual_step;
   // If the leader itself has stood still, nobody is charged for that time.
   const Duration longest_tick = times(health::kReportEvery, suspicion_timeout);
-  const double elapsed_s = seconds(std::min(now - std::exchange(ticked_, now), longest_tick));
+  const Duration interval = now - std::exchange(ticked_, now);
+  const double elapsed_s = seconds(std::min(interval, longest_tick));
+  const double waited_s = std::clamp(seconds(interval - std::exchange(own_work_, {})), 0.0, elapsed_s);
   const double kept = 1 - elapsed_s / (health::kEvidenceLasts * seconds(std::max(suspicion_timeout, usual_step)));
   decay(harmless_, 1 - elapsed_s / (health::kHarmlessEvidenceLasts * seconds(suspicion_timeout)));
   decay(costly_, kept);
   decay(held_up_s_, kept);
 
   std::erase_if(reports_, [&](const auto& entry) { return now >= entry.second.expires; });
-  std::set<Party> involved;
+  std::map<Party, double> charges_s;
   for (const auto& [accuser, report] : reports_) {
     for (const ServerId accused : report.accused) {
       (steps_are_late ? costly_ : harmless_)[{accuser, accused}] += elapsed_s;
+      const double cost_s = accuser == leader_ || accused == leader_ ? waited_s : elapsed_s;
       for (const ServerId server : {accuser, accused}) {
-        if (places.contains(server)) involved.insert({{.server = server}, {.lab = places.at(server).lab}});
+        if (!places.contains(server)) continue;
+        for (const Party& party : {Party{.server = server}, Party{.lab = places.at(server).lab}})
+          charges_s[party] = std::max(charges_s[party], cost_s);
       }
     }
   }
   if (!steps_are_late) return;
-  for (const Party& party : involved) held_up_s_[party] += elapsed_s;
+  for (const auto& [party, charge_s] : charges_s) held_up_s_[party] += charge_s;
 }
 
 Evidence DelayLedger::evidence() const {

@@ -19,6 +19,9 @@ class DelayLedger {
 
   // Replaces the server's last report.
   void report(ServerId accuser, std::vector<ServerId> accused, Instant now, Duration suspicion_timeout);
+  // The leader's loop has computed for this long since the last tick. It reads no answers and gives none meanwhile, and
+  // any other leader would have the same work. So that time is not charged to the leader's links.
+  void note_own_work(ServerId leader, Duration time);
   // `usual_step` is 0 if it is not known.
   void tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places,
             Duration usual_step = {});
@@ -41,6 +44,8 @@ class DelayLedger {
   Evidence harmless_;
   std::map<Party, double> held_up_s_;  // For how long at least one link of the party has stalled while steps were late.
   Instant ticked_;
+  ServerId leader_ = 0;
+  Duration own_work_{};
   Duration usual_step_{};
   bool steps_are_late_ = false;
 };

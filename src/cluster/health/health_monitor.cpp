@@ -145,6 +145,8 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, c
   const Instant now = context_.now();
   context_.suspicion_timeout = timeout_.after_tick(context_.suspicion_timeout, places_.size(), now, usual_step);
   eligibility_.forget_old_strikes(now);
+  const Duration cpu_time = context_.clock.thread_cpu_time();
+  ledger_.note_own_work(context_.self, cpu_time - std::exchange(loop_cpu_time_, cpu_time));
   ledger_.tick(now, context_.suspicion_timeout, steps_are_late && can_spare, places_, usual_step);
   if (!can_spare) return {};
 

@@ -58,6 +58,7 @@ class HealthMonitor {
   Eligibility eligibility_;
   TimeoutController timeout_;
   DelayLedger ledger_;
+  Duration loop_cpu_time_ = context_.clock.thread_cpu_time();  // At the last tick.
   ServerPlaces places_;
   std::map<ServerId, uint64_t> incarnations_;
   std::map<ServerId, Instant> asked_to_join_;
