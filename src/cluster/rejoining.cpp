@@ -78,8 +78,11 @@ void Rejoining::fetch_backlog(ServerId leader) {
 }
 
 void Rejoining::take_backlog_piece(ServerId from, pb::BacklogPiece piece) {
-  if (roles_.in_open_epoch() || from != parts_.backlog.source() || !parts_.backlog.add(std::move(piece))) return;
-  context_.event("commits fetched in a piece");
+  if (roles_.in_open_epoch() || from != parts_.backlog.source()) return;
+  for (const auto& block : piece.run_blocks()) metadata_.verify_ahead(block.runs());
+  const bool has_runs = !piece.run_blocks().empty();
+  if (!parts_.backlog.add(std::move(piece))) return;
+  context_.event(has_runs ? "runs fetched in a piece" : "commits fetched in a piece");
   parts_.search.await_no_piece();
   fetch_backlog(from);
 }

@@ -17,10 +17,7 @@ pb::NodeStatus SelfDescription::node_status(bool with_log) const {
   status.set_date(context.options.date());
   status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
   status.set_promised(metadata.promised().value);
-  if (with_log) {
-    *status.mutable_history_ends() = backlog.history_ends();
-    for (const uint64_t block : blocks_of(metadata.config())) status.add_run_blocks(block);
-  }
+  if (with_log) backlog.describe(status);
   *status.mutable_disk() = store_worker.disk_report();
   status.set_informed(metadata.informed());
   status.set_caught_up(log_is_current);

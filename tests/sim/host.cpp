@@ -181,7 +181,8 @@ NodeOptions Host::config() {
       return verdict_on_attempt(command, committed, timeline);
     };
   }
-  if (world_.scenario.job.run.id() / 2 % 3 == 0) config.commits_in_a_piece = 8;  // Simulated histories are short.
+  if (world_.scenario.has_small_pieces || world_.scenario.job.run.id() / 2 % 3 == 0)
+    config.commits_in_a_piece = 8;  // Simulated histories are short.
   config.reach_margin = world_.scenario.reach_margin;
   config.particle_weight = world_.scenario.particle_weight;
   if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));

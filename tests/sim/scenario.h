@@ -63,6 +63,7 @@ struct Scenario {
   bool routed = false;         // However few they are, the servers stand in groups and pass packets on.
   Store::Options store;
   Duration job_time = 40ms;
+  bool has_small_pieces = false;  // Of a backlog. A third of all seeds have them anyway.
   Duration between_labs = 1ms;
   Weather weather;
   std::optional<Duration> slowest_first_contact;

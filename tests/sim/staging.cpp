@@ -1264,6 +1264,35 @@ class Stage : Actors {
     require(history.since({}).size() == history.end().value, "{} lacks some commits", host.name());
   }
 
+  // A server misses the submission of many runs, and may be needed when it returns.
+  void return_after_many_runs() {
+    constexpr int kRuns = 32, kMostRuns = 20;
+    Chance& chance = world.timeline.chance;
+    advance(run_, 3);
+    const std::vector<Host*> away = followers(2);
+    Host& host = *away[0];
+    const bool is_needed = chance.happens(0.4);
+    is_needed ? host.pause() : host.crash();
+    for (int i = 0; i < kRuns; ++i) {
+      RunRecord& branch = admin.add_branch(run_, 0);
+      admin.submit(branch);
+      await("take a run", [&] { return find_run(*away[1]->view()->config, branch.id()) != nullptr; });
+    }
+    if (!is_needed && chance.happens(0.5)) faults.empty_disks_if_covered({&host});
+    const auto earlier_tap = std::exchange(world.fabric.tap, [](ServerId, ServerId, Lane, Packet& packet) {
+      const auto frame = parse<pb::Frame>(packet.head);
+      if (!packet.body || !frame.has_channel() || !frame.channel().head().empty()) return;
+      const int runs = parse<pb::Message>(*packet.body).append().config().runs_size();
+      require(runs <= kMostRuns, "one append carries {} runs", runs);
+    });
+    if (is_needed) away[1]->crash();
+    host.wanted = true;
+    is_needed ? host.resume() : host.start();
+    if (!is_needed && chance.happens(0.3)) leader().restart();
+    await("take the server in", [&] { return host.view()->caught_up && host.view()->config->runs_size() > kRuns; });
+    world.fabric.tap = earlier_tap;
+  }
+
   // A sample shows wrong forces, and one mishap befalls the audit. The server must be barred all the same.
   void disturb_a_dispute() {
     enum class Mishap { lost_message, epoch_ends, leader_dies, receiver_dies, other_run };
@@ -1723,6 +1752,11 @@ void make_short_steps(Scenario& scenario) {
   scenario.job_time = 10ms;
 }
 
+void make_small_pieces(Scenario& scenario) {
+  set_up_labs(scenario, 3, 0);
+  scenario.has_small_pieces = true;
+}
+
 void found_one_by_one(Scenario& scenario) {
   set_up_labs(scenario, 5, 0);
   scenario.founding = Scenario::Founding::one_by_one;
@@ -1766,6 +1800,7 @@ const std::map<std::string, Situation>& situations() {
       {"ended-before-given-up-steps",
        {&Stage::end_run_before_given_up_steps, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"far-behind", {&Stage::return_far_behind, make_short_steps}},
+      {"many-runs-missed", {&Stage::return_after_many_runs, make_small_pieces}},
       {"recheck-after-an-audit", {&Stage::recheck_after_an_audit}},
       {"abandoned-dispute", {&Stage::abandon_a_dispute}},
       {"hang-under-a-side-run", {&Stage::hang_under_a_side_run, keep_true_time}},

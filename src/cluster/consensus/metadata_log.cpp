@@ -155,6 +155,7 @@ MetadataLog::MetadataLog(Context& context, const LogRules& rules,
   is_amended_ = state_.committed != state_.config;
   if (state_.incomplete) context_.event("journal damaged");
   state_.incomplete |= state_.config->members().empty();
+  verify_ahead(state_.config->runs());
   announce_members();
 }
 
@@ -203,6 +204,16 @@ std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
   // An older one is only ever passed on, and whoever it is news to checks it.
   if (config_version(config) <= config_version(*state_.committed)) return "";
   return rules_.objection_to(*state_.committed, config, context_.signatures);
+}
+
+void MetadataLog::verify_ahead(const RunEntries& runs) const try {
+  for (const pb::Run& run : runs) {
+    for (const auto* order : {&run.submission(), &run.state_order(), &run.last_step_order()}) {
+      if (!run.hidden() && !order->authorization().empty()) context_.signatures.read_order(*order);
+    }
+  }
+} catch (const Error& error) {
+  spdlog::debug("A run's order is left to the check of the configuration: {}", error.what());
 }
 
 // A date that is too late would make this server refuse true members after a restart, so it takes two clocks to advance

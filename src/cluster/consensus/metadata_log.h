@@ -57,6 +57,9 @@ class MetadataLog {
   void promise(Epoch epoch);
   // Why this server will not take the configuration, or nothing.
   std::string objection_to(const pb::ClusterConfig& config) const;
+  // Verifies the signatures of these runs, so that `objection_to` finds them remembered. Thousands at once would keep
+  // the loop silent for so long that the epoch ends.
+  void verify_ahead(const RunEntries& runs) const;
   // This server knew all that was committed at that time.
   void note_up_to_date(Instant time) { up_to_date_at_ = time; }
   // The same for the date of a committed append, which outlasts a restart.

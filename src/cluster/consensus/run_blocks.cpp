@@ -8,19 +8,17 @@
 namespace driftwell {
 namespace {
 
-using Runs = google::protobuf::RepeatedPtrField<pb::Run>;
-
 constexpr int kRunsOfABlock = 16;  // It is part of the journal's format.
 
 struct Block {
   uint64_t checksum;
-  Runs runs;
+  RunEntries runs;
 };
 
 // The deleter of a SharedConfig, which only borrows the runs of its blocks.
 struct Lender {
   std::map<int, std::shared_ptr<Block>> blocks;  // By the place of the first run.
-  std::shared_ptr<Runs> others = std::make_shared<Runs>();
+  std::shared_ptr<RunEntries> others = std::make_shared<RunEntries>();
 
   void operator()(pb::ClusterConfig* config) const {
     config->mutable_runs()->UnsafeArenaExtractSubrange(0, config->runs_size(), nullptr);
@@ -29,7 +27,7 @@ struct Lender {
 };
 
 // Returns `first` if that run is in no block, as replays and the newest runs are not.
-int end_of_block(const Runs& runs, int first, uint64_t runs_submitted) {
+int end_of_block(const RunEntries& runs, int first, uint64_t runs_submitted) {
   const uint64_t block = runs[first].number() / kRunsOfABlock;
   if (block >= runs_submitted / kRunsOfABlock) return first;
   const auto is_in_it = [&](const pb::Run& run) { return run.number() != 0 && run.number() / kRunsOfABlock == block; };
@@ -38,7 +36,7 @@ int end_of_block(const Runs& runs, int first, uint64_t runs_submitted) {
   return end;
 }
 
-uint64_t checksum_of(const Runs& runs, int first, int end) {
+uint64_t checksum_of(const RunEntries& runs, int first, int end) {
   Bytes bytes;
   {
     google::protobuf::io::StringOutputStream stream(&bytes);
@@ -86,6 +84,12 @@ std::set<uint64_t> blocks_of(const SharedConfig& config) {
   return checksums;
 }
 
+std::map<uint64_t, const RunEntries*> runs_by_block(const SharedConfig& config) {
+  std::map<uint64_t, const RunEntries*> runs;
+  for (const auto& entry : blocks_by_place(config)) runs[entry.second->checksum] = &entry.second->runs;
+  return runs;
+}
+
 pb::ClusterConfig abridged(const SharedConfig& config, const std::set<uint64_t>& known_blocks) {
   return abridge(*config, known_blocks, [&blocks = blocks_by_place(config)](int place) -> std::pair<int, uint64_t> {
     if (!blocks.contains(place)) return {place, 0};
@@ -107,7 +111,7 @@ SharedConfig unabridged(pb::ClusterConfig config, const SharedConfig& known, Mat
     unused[by_checksum ? block->checksum : block->runs[0].id()] = block;
 
   Lender lender;
-  Runs& given = *lender.others = std::move(*config.mutable_runs());
+  RunEntries& given = *lender.others = std::move(*config.mutable_runs());
   config.clear_runs();
   std::vector<pb::Run*> runs;
   for (int place = 0; place < given.size();) {

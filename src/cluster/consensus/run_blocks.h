@@ -3,6 +3,7 @@
 // block that its reader has, it lists one entry that names it. Configurations in memory share their equal blocks.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -12,8 +13,11 @@ namespace driftwell {
 
 // It has blocks only if `unabridged` has made it.
 using SharedConfig = std::shared_ptr<const pb::ClusterConfig>;
+using RunEntries = google::protobuf::RepeatedPtrField<pb::Run>;
 
 std::set<uint64_t> blocks_of(const SharedConfig& config);
+// The runs of each block, by its checksum. They last as long as the configuration.
+std::map<uint64_t, const RunEntries*> runs_by_block(const SharedConfig& config);
 
 pb::ClusterConfig abridged(const SharedConfig& config, const std::set<uint64_t>& known_blocks);
 // This one must read every run.

@@ -52,12 +52,11 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
   // Otherwise its full share would drive it out again, before its link could be judged.
   if (obstacle && join_request.link_was_slow())
     slow_links_.spare(from, lead_.config().members().size(), context_.now());
-  const bool is_far_behind = node_status.unfit().empty() && lacks_commits(context_, metadata_, node_status, 1);
+  const bool is_far_behind = node_status.unfit().empty() && lacks_pieces(context_, metadata_, node_status, 1);
   datagram.mutable_redirect()->set_lacks_many_commits(is_far_behind);
   if (is_far_behind && join_request.wants_commits()) {
     pb::Datagram piece;
-    *piece.mutable_backlog_piece() =
-        next_piece(metadata_.histories(), node_status.history_ends(), context_.options.commits_in_a_piece);
+    *piece.mutable_backlog_piece() = next_piece(metadata_, node_status, context_.options.commits_in_a_piece);
     context_.notify(from, piece, Lane::background);
   }
   if (!node_status.unfit().empty() && lead_.is_running() && lead_.replicator().idle()) {
@@ -95,8 +94,8 @@ std::optional<Duration> Joins::await_backlogs() {
   std::vector<std::string> names;
   uint64_t lacking = 0;
   for (const auto& [id, node_status] : lead_.participants()) {
-    if (id == context_.self || !lacks_commits(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
-    lacking += count_lacking(metadata_, node_status.history_ends());
+    if (id == context_.self || !lacks_pieces(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
+    lacking += count_lacking(metadata_, node_status);
     names.push_back(node_status.server().name());
   }
   const Instant now = context_.now();
@@ -107,7 +106,8 @@ std::optional<Duration> Joins::await_backlogs() {
   if (names.empty() || now - wait.last_progress > patience) return std::nullopt;
 
   for (const std::string& name : names) context_.notify(server_id(name), datagram);
-  wait.reason = {fmt::format("the pool needs {}, which must first fetch many commits", list_some(names)), names};
+  wait.reason = {fmt::format("the pool needs {}, which must first fetch many commits or runs", list_some(names)),
+                 names};
   if (wait.began == now) spdlog::info("The run waits: {}", wait.reason.why);
   context_.event("waited for a backlog");
   backlog_wait_ = wait;
@@ -224,7 +224,7 @@ void Joins::take_in(const std::set<ServerId>& asked, const pb::Answers& answers)
     leader_epoch.winding_down = true;
   }
   for (auto& [id, node_status] : willing_servers(context_, member_rules(), lead_.config(), answers)) {
-    if (lacks_commits(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
+    if (lacks_pieces(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
     if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
     spdlog::info("{} joins the running epoch", node_status.server().name());
     context_.event("server joined without a pause");

@@ -213,6 +213,9 @@ void Session::take_append(ServerId from, pb::Append append) {
       Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
+  pb::Message message;
+  *message.mutable_append() = append;
+  if (append.has_config()) parts_.backlog.fill_in(*append.mutable_config());
   const SharedConfig config = append.has_config() ? unabridged(append.config(), parts_.metadata.config()) : nullptr;
   // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
   if (has_old_revision(append, config, *parts_.metadata.config())) {
@@ -225,8 +228,6 @@ void Session::take_append(ServerId from, pb::Append append) {
   if (is_first && leader_ != parts_.context.self && parts_.metadata.disputes() != disputes_at_promise_) return close();
   mark_committed(append.number() - 1, false);
   if (config && !accept("a cluster configuration", from, parts_.metadata.objection_to(*config))) return;
-  pb::Message message;
-  *message.mutable_append() = append;
   parts_.backlog.put_before(*append.mutable_commits());
   if (!accept("an append", from, parts_.metadata.doubt_about(config.get(), append.commits()))) return;
   links_.send(layout->children, Lane::step, message);

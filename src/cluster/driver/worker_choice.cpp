@@ -79,9 +79,8 @@ Participants WorkerChoice::choose_participants(Participants present, const Plan&
   for (const auto& entry : present) ids.push_back(entry.first);
   std::stable_partition(ids.begin(), ids.end(), is_ready_to_go);
   for (const ServerId id : ids) {
-    const bool unwanted =
-        id != context_.self && (!health_.eligibility().may_work(id) || is_ready_to_go(id) ||
-                                lacks_commits(context_, metadata_, present.at(id), kPiecesInAnAppend));
+    const bool unwanted = id != context_.self && (!health_.eligibility().may_work(id) || is_ready_to_go(id) ||
+                                                  lacks_pieces(context_, metadata_, present.at(id), kPiecesInAnAppend));
     if (!unwanted || !are_enough(lead_.config(), present, {id})) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
