@@ -150,6 +150,12 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
     server.is_distrusted = faulty.contains(server.id) || (has_panel && !stint->second.panel.contains(server.id));
     server.draining |= server.is_distrusted;
   }
+  // An old CPU that is needed for its copies need not compute.
+  const auto is_old = [&](const ServerTraits& server) { return lead_.participants().at(server.id).has_old_cpu(); };
+  const auto is_better = [&](const ServerTraits& server) { return !server.draining && !is_old(server); };
+  if (std::ranges::any_of(worker_set.servers, is_better)) {
+    for (ServerTraits& server : worker_set.servers) server.only_backs_up = is_old(server);
+  }
   return worker_set;
 }
 
@@ -304,7 +310,8 @@ std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t cou
     for (const ServerId server : entry.second.owners) load[server] += 16;  // Computing costs far more than storing.
   }
   std::ranges::sort(able, {}, [&](const ServerTraits& server) {
-    return std::tuple(!present.contains(server.id), load[server.id], (server.id ^ run) * kGoldenRatio);
+    return std::tuple(server.only_backs_up, !present.contains(server.id), load[server.id],
+                      (server.id ^ run) * kGoldenRatio);
   });
   return spread_out(able, std::min(count, able.size()), copies);
 }
@@ -374,7 +381,8 @@ WorkerSet WorkerChoice::worker_set_of_stint(const pb::Run& run) {
   std::erase_if(worker_set.servers, [&](const ServerTraits& server) { return !own.servers.contains(server.id); });
   for (ServerTraits& server : worker_set.servers) {
     server.draining |= !lacks_some && !wanted.contains(server.id);
-    server.only_backs_up = !lacks_some && is_one_of_many(run) && !own.owners.empty() && !own.owners.contains(server.id);
+    server.only_backs_up |=
+        !lacks_some && is_one_of_many(run) && !own.owners.empty() && !own.owners.contains(server.id);
   }
   // The active run has the first claim on memory, and the earlier stints the next.
   const uint64_t weight = context_.options.particle_weight;
