@@ -61,13 +61,19 @@ bool StatusReporter::has_time_for_status() {
 pb::Reply StatusReporter::status(RunId run) const {
   std::map<ServerId, pb::ServerStatus> servers;
   if (run == 0) run = lead_.epoch()->run;
-  if (const StepCoordinator* coordinator = lead_.coordinator_of(run)) describe_work(coordinator->latest(), servers);
+  const StepCoordinator* coordinator = lead_.coordinator_of(run);
+  if (coordinator) describe_work(coordinator->latest(), servers);
   const std::set<ServerId> workers = holders_in(lead_.coordinator());
 
   const std::set<ServerId> slow_links = slow_links_.spared(context_.now());
   pb::Reply reply;
   *reply.mutable_usage() = usage_.totals(lead_.config());
   reply.set_described_run(run);
+  // Only the leader knows of this wait. Most checks are over before anybody would notice one.
+  if (coordinator && coordinator->holds_commits() &&
+      context_.now() - coordinator->last_progress() > context_.suspicion_timeout) {
+    reply.set_message("the pool is checking that no two particles of its first step share an ID");
+  }
   reply.set_run(lead_.replicator().opening_run());
   if (const std::optional<Step> shown = lead_.replicator().newest_shown()) reply.set_step(shown->value);
   for (const pb::MemberEntry& member : lead_.config().members()) {

@@ -51,6 +51,7 @@ class StepCoordinator {
   // Between these two calls it computes steps, but commits none.
   void hold_commits() { may_commit_ = false; }
   void release_commits();
+  bool holds_commits() const { return !may_commit_; }
   // Begins no steps while the disks are full.
   void wait_for_room(bool waits) { waiting_for_room_ = waits; }
   // Puts off the next step, although the run wants it.

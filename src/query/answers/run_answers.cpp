@@ -292,6 +292,11 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
     const pb::Commit& newest = view.history().newest();
     json.update(marked(commit_json(view.run(), newest), standing_of(config, view.run(), {newest.step()})));
   }
+  std::string waiting = why_waiting(view);
+  if (waiting.empty() && view.history().empty() && reply->outcome() == pb::Reply::DONE &&
+      reply->described_run() == view.selected) {
+    waiting = reply->message();
+  }
   json.update({{"leader", name_of(view, view.leader)},
                {"server", name_of(view, view.self)},
                {"query_cpu_s", pool.engine.usage().cpu_seconds},
@@ -299,7 +304,7 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
                {"run", describe_run(view)},
                {"steps_per_hour", steps_per_hour(view.history())},
                {"per_day", per_day(view.run(), view.history())},
-               {"waiting", why_waiting(view)},
+               {"waiting", waiting},
                {"waiting_for", view.waiting_for},
                {"oldest", oldest_recent_step(config, view.selected).value},
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
