@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <sstream>
+#include <charconv>
 
 #include "cluster/catalog/runs.h"
 #include "cluster/consensus/revocations.h"
@@ -20,6 +20,18 @@ bool has_note_that_begins(const pb::ClusterConfig& config, const std::string& pr
 }
 
 std::string line_of_step_0(RunId run) { return fmt::format("made {}\n", run); }
+
+// A list of thousands of runs asks this of each, so it reads only that run's line.
+std::optional<uint64_t> noted_step(std::string_view note, RunId run) {
+  const std::string start = fmt::format("\n{} ", run);
+  const bool is_first = note.starts_with(std::string_view(start).substr(1));
+  const size_t place = is_first ? 0 : note.find(start);
+  if (place == std::string_view::npos) return std::nullopt;
+  note.remove_prefix(place + start.size() - (is_first ? 1 : 0));
+  uint64_t step = 0;
+  std::from_chars(note.data(), note.data() + note.size(), step);
+  return step;
+}
 
 }  // namespace
 
@@ -96,12 +108,10 @@ bool had_only_step_0(const pb::ClusterConfig& config, const pb::Run& run) {
 uint64_t last_unconfirmed_step(const pb::ClusterConfig& config, const pb::Run& run) {
   const auto note = config.notes().find(kUnconfirmedNote);
   if (note == config.notes().end()) return 0;
-  std::map<RunId, uint64_t> noted;
-  std::istringstream lines(note->second.substr(0, kMaxUnconfirmedNoteBytes));
-  for (uint64_t id = 0, step = 0; lines >> id >> step;) noted[id] = step;
+  const std::string_view lines = std::string_view(note->second).substr(0, kMaxUnconfirmedNoteBytes);
   uint64_t last = 0;
   for (const pb::Run* source : lineage_of(config, run)) {
-    last = noted.contains(source->id()) ? noted.at(source->id()) : std::min(last, source->first_step());
+    last = noted_step(lines, source->id()).value_or(std::min(last, source->first_step()));
   }
   return last;
 }

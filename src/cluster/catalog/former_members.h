@@ -31,7 +31,7 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
 // A member can falsify the forces and the energies of a step, and only a second computation can tell. So the steps from
 // before a revocation are called unconfirmed. That is all of them, since only a leader says when a member joined.
 constexpr const char* kUnconfirmedNote = "unconfirmed";
-constexpr size_t kMaxUnconfirmedNoteBytes = 32 << 10;  // A pool has at most 500 runs, with their ancestors.
+constexpr size_t kMaxUnconfirmedNoteBytes = 256 << 10;  // 4,500 runs with their ancestors take up to 49 bytes each.
 // Takes the runs that have a step.
 void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run);
 // Whether the run had committed its step 0 and no other at the last revocation.

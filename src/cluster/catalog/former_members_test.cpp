@@ -40,5 +40,20 @@ TEST(FormerMembers, OnlyTheLabsOfGuestsAreRemembered) {
   EXPECT_EQ(labs_with_former_guests(config), (std::set<std::string>{"north", "south"}));
 }
 
+TEST(UnconfirmedSteps, AreNotedForEveryRunOfAFullPool) {
+  pb::ClusterConfig config;
+  std::map<uint64_t, uint64_t> newest;
+  for (uint64_t i = 0; i < 4500; ++i) {
+    config.add_runs()->set_id(UINT64_MAX - i);
+    newest[UINT64_MAX - i] = i % 100 == 99 ? UINT64_MAX - 2 * i : 0;
+  }
+  note_unconfirmed_steps(config, newest);
+  for (const int place : {0, 99, 2000, 2099, 4498, 4499}) {
+    const pb::Run& run = config.runs(place);
+    EXPECT_EQ(last_unconfirmed_step(config, run), newest.at(run.id()));
+    EXPECT_EQ(had_only_step_0(config, run), newest.at(run.id()) == 0);
+  }
+}
+
 }  // namespace
 }  // namespace driftwell
