@@ -33,6 +33,10 @@ std::vector<Step> committed_steps(RemotePool& pool, const pb::Run& run) {
   }
 }
 
+bool has_a_later_step(const pb::Run& run, const std::vector<Step>& committed) {
+  return !committed.empty() && committed.back().value != run.first_step();
+}
+
 // Bisects, since the true steps come first. The first of `steps` is taken to be readable.
 Step last_readable(RemotePool& pool, RunId run, const std::vector<Step>& steps) {
   return *std::prev(
@@ -114,7 +118,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     const pb::Run* run = find_run(config, id);
     if (!run || run->hidden()) return std::nullopt;
     const std::vector<Step> committed = committed_steps(pool, *run);
-    if (committed.empty() || committed.back().value == run->first_step()) return Step{run->first_step()};
+    if (!has_a_later_step(*run, committed)) return Step{run->first_step()};
     if (can_be_read(pool, id, committed.back())) return committed.back();
     const bool is_proven = skips_a_step(pool, id, committed);
     if (is_proven || is_refuted(config, *run, committed.back())) {
@@ -161,13 +165,22 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
   }
 }
 
+// Most runs have nothing to review. Fetching the configuration anew for each of thousands would take hours.
+bool needs_review(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run) try {
+  const std::vector<Step> committed = committed_steps(pool, run);
+  if (has_a_later_step(run, committed)) return !can_be_read(pool, run.id(), committed.back());
+  return run.replaces() != 0 || std::ranges::count(config.runs(), run.id(), &pb::Run::replaced_by) > 0;
+} catch (const Error&) {
+  return true;  // It may have been deleted since.
+}
+
 void review_runs(RemotePool& pool, Deadline deadline, std::chrono::seconds check_for) {
   std::set<RunId> reviewed;
   // A run that is brought back may have false commits too.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     const pb::ClusterConfig config = pool.config();
     for (const pb::Run& run : config.runs()) {
-      if (run.hidden() || !reviewed.insert(run.id()).second) continue;
+      if (run.hidden() || !reviewed.insert(run.id()).second || !needs_review(pool, config, run)) continue;
       if (review_commits(pool, run.id(), deadline, check_for) != Step{run.first_step()}) continue;
       const pb::ClusterConfig now = pool.config();
       for (const pb::Run& old : now.runs()) {

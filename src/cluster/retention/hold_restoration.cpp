@@ -168,7 +168,7 @@ void note_kept_again(pb::Retention& retention, RunId run, Step step) {
 
 // Gives the run its first step, its newest, and up to `limit` kept steps, as far as they lie before `end_of_use`.
 void restore_slots(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use,
-                   uint64_t limit) {
+                   uint64_t limit, double claims_of_others) {
   const History& history = history_of(inputs.histories, run.id());
   const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
   const std::set<Step> before = steps_held_for(wanted(retention, run), {Hold::KEPT, Hold::INITIAL}, end);
@@ -187,7 +187,7 @@ void restore_slots(pb::Retention& retention, const RetentionInputs& inputs, cons
   }
 
   const uint64_t fit =
-      history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+      history.empty() ? 1 : kept_steps_that_fit_beside(claims_of_others, inputs, run, history.newest().tally().count());
   pb::Slots fitting = thinned_to_fit(slots, run, history, end, std::min(fit, limit));
   if (run.hidden()) thin_out(fitting, end_of_use, {UINT64_MAX}, kAllHalvings);
   keep_again(slots, fitting);
@@ -239,7 +239,8 @@ void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& i
   for (const pb::Run* source : lineage_of(inputs.config, run)) {
     const Step end_of_use = ends.at(source->id());
     if (end_of_use <= Step{source->first_step()} || (source != &run && !source->hidden())) continue;
-    restore_slots(retention, inputs, *source, end_of_use, kMaxKeptSteps);
+    restore_slots(retention, inputs, *source, end_of_use, kMaxKeptSteps,
+                  lasting_claims(retention, inputs) - lasting_claims(retention, inputs, source));
   }
 }
 
@@ -258,12 +259,16 @@ std::string restore_holds(pb::Retention& retention, const RetentionInputs& input
   const uint64_t most_kept =
       std::min(kKeptStepsOfAFloor, kServerStepsOfOlderVersions / std::max(inputs.config.members_size(), 1));
   std::vector<std::string> lists;
+  double claims =
+      lasting_claims(retention, inputs);  // Counting anew for each run would silence the leader for seconds.
   for (const auto& [id, end_of_use] : ends_of_use(inputs.config)) {
     const pb::Run* run = find_run(inputs.config, id);
     if (!run || end_of_use <= Step{run->first_step()}) continue;
-    restore_slots(retention, inputs, *run, end_of_use, most_kept);
-    if (run->hidden()) continue;
-    const std::vector<uint64_t> steps = restore_checkpoints(retention, inputs, *run, floor);
+    claims -= lasting_claims(retention, inputs, run);
+    restore_slots(retention, inputs, *run, end_of_use, most_kept, claims);
+    std::vector<uint64_t> steps;
+    if (!run->hidden()) steps = restore_checkpoints(retention, inputs, *run, floor);
+    claims += lasting_claims(retention, inputs, run);
     if (!steps.empty()) lists.push_back(fmt::format("{} of run {}", fmt::join(steps, ", "), run->name()));
   }
   for (Hold& hold : *retention.mutable_holds()) cut_back(hold, inputs);

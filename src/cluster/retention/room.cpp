@@ -90,8 +90,9 @@ struct Claims {
   double uploads = 0;
 };
 
-// Leaves out one run, or its upload. A kept step counts once it is reviewed.
-Claims count_claims(const pb::Retention& retention, const RetentionInputs& inputs, RunId except = 0) {
+// Leaves out one run, or its upload, or all runs but one. A kept step counts once it is reviewed.
+Claims count_claims(const pb::Retention& retention, const RetentionInputs& inputs, RunId except = 0,
+                    const pb::Run* only = nullptr) {
   const auto particles_of = [&](const pb::Run& run) {
     const History& history = history_of(inputs.histories, run.id());
     const pb::Slots* slots = history.empty() ? find_slots(retention, run.id()) : nullptr;
@@ -108,21 +109,21 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
     }
   };
   for (const Hold& hold : retention.holds()) {
-    if (hold.run() == except) continue;
+    if (hold.run() == except || (only && hold.run() != only->id())) continue;
     if (hold.reason() == Hold::UPLOAD) claims.uploads += bytes_of(hold.particles(), kCheckpointCopies);
     const pb::Run* run = hold.has_expires_ms() ? nullptr : find_run(inputs.config, hold.run());
     if (run) claim(*run, hold, 1);
   }
   double logs_beside = 0;
-  for (const pb::Run& run : inputs.config.runs()) {
-    if (run.id() == except) continue;
+  const auto count_run = [&](const pb::Run& run) {
+    if (run.id() == except) return;
     const History& history = history_of(inputs.histories, run.id());
     const pb::Slots* slots = find_slots(retention, run.id());
     const Step end = slots ? std::min(history.end(), Step{slots->reviewed_end()}) : history.end();
     for (const Hold& hold : holds_in_slots(retention, run)) {
       claim(run, hold, hold.reason() == Hold::KEPT ? count_steps_of(range_of(hold), end) : 1);
     }
-    if (!may_advance(run, history)) continue;
+    if (!may_advance(run, history)) return;
     const double log = least_log_bytes(run, particles_of(run));
     if (has_own_share(run)) {
       logs_beside += log;
@@ -132,6 +133,11 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
     if (!run.has_replay() && is_long(run, inputs.timing) && !has_checkpoint(retention, run.id())) {
       claims.lasting += bytes_of_a_checkpoint(run, particles_of(run));
     }
+  };
+  if (only) {
+    count_run(*only);
+  } else {
+    std::ranges::for_each(inputs.config.runs(), count_run);
   }
   claims.least_logs += logs_beside;
   return claims;
@@ -162,11 +168,21 @@ bool does_a_run_advance(const RetentionInputs& inputs) {
   });
 }
 
+double lasting_claims(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run* only) {
+  const Claims claims = count_claims(retention, inputs, 0, only);
+  return claims.lasting - claims.replays;
+}
+
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles) {
-  // The run also needs room for its first step, and for one checkpoint.
   const Claims others = count_claims(retention, inputs, run.id());
-  const double taken = 2 * bytes_of(particles, kCheckpointCopies) + others.lasting - others.replays;
+  return kept_steps_that_fit_beside(others.lasting - others.replays, inputs, run, particles);
+}
+
+uint64_t kept_steps_that_fit_beside(double claims_of_others, const RetentionInputs& inputs, const pb::Run& run,
+                                    uint64_t particles) {
+  // The run also needs room for its first step, and for one checkpoint.
+  const double taken = 2 * bytes_of(particles, kCheckpointCopies) + claims_of_others;
   const uint64_t usable = inputs.reachable_bytes ? inputs.reachable_bytes(run, particles) : inputs.disks.usable_bytes;
   const double room = kLastingShare * static_cast<double>(usable);
   auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));

@@ -21,6 +21,11 @@ bool does_a_run_advance(const RetentionInputs& inputs);
 // How many steps of this run fit in the room for kept steps, beside what the other runs hold.
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles);
+// The same for a pass over all runs, which keeps count of the others' `lasting_claims` itself.
+uint64_t kept_steps_that_fit_beside(double claims_of_others, const RetentionInputs& inputs, const pb::Run& run,
+                                    uint64_t particles);
+// The bytes that rank with kept steps, of all runs or of only one.
+double lasting_claims(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run* only = nullptr);
 
 // What the run's lasting steps take at least. A step that follows another takes only its change.
 double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run);
