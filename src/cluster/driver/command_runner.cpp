@@ -354,7 +354,7 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
 // Of two runs with one name, the older one has it. That is right only if the other is its own replacement.
 std::string CommandRunner::objection_to_recovery(const pb::Run& run, const pb::Command& command) const {
   if (command.expected_settings().replaced_by() != run.replaced_by())
-    return "the run has been replaced; `driftwell resume --run ID` of this version brings it back";
+    return "the run has been replaced; `driftwell resume --run ID` of release 0.7 or later brings it back";
   const std::string submitter =
       command.has_signed_request() ? context_.signatures.read_order(command.signed_request()).submitter() : "";
   for (const pb::Run* other : visible_runs(lead_.config())) {
