@@ -34,6 +34,9 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
         def stages():
             return {run["id"]: run["stage"] for run in get_json(labs, "/v1/runs")["runs"]}
 
+        def elections():
+            return sum(labs.log(name).read_text().count("leads the pool now") for name in "abc")
+
         def digests(records):
             return [get_json(labs, f"/v1/runs/{record}")["digests"] for record in records]
 
@@ -45,6 +48,7 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
         assert len(before) == 4000 and finished
         sample = [f"main/record?to={KEPT_STEPS}", *(f"{run}/record" for run in finished[::20])]
         shown = digests(sample)
+        elections_without_a_fault = elections() - 1
 
         for server in labs.servers.values():
             server.kill()
@@ -59,3 +63,4 @@ def test_four_thousand_runs_outlast_a_restart_and_an_empty_disk(tmp_path):
         after = stages()
         assert after.keys() == before.keys() and {after[run] for run in finished} == {"finished"}
         assert digests(sample) == shown
+        assert elections_without_a_fault == 0
