@@ -183,6 +183,15 @@ void SnapshotFolder::remove_replaced_files(RunId run, Step step) {
   }
 }
 
+// And for this. A writing that was interrupted leaves files that have the names of the next one's.
+bool SnapshotFolder::is_left_over(const PoolView& view, const ListedFile& own, const ListedFile& offered) {
+  if (view.run().id() == 0) return false;
+  const Step step = step_of_snapshot(own.name());
+  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::look);
+  const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  return is_replaced(own, whole) && whole.contains(own.name()) && can_stand_in(offered, whole.at(own.name()));
+}
+
 // The same goes for this. A finished file is replaced only if its snapshot has lost another.
 bool SnapshotFolder::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
   const PoolView view = pool_.watch.view()->for_run(run);
@@ -224,7 +233,11 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
   if (task.is_mending() ? !is_to_be_mended(run, step, begin_receipt(task, 0, {}).layout())
                         : !is_to_be_written(run, step))
     return;
-  StepReader reader(pool_, run, std::to_string(task.version().step()), {kSnapshotUser});
+  const ViewPtr view = pool_.watch.view();
+  const pb::Run* stored_in = find_run(*view->config, task.version().run());
+  const bool is_frame = stored_in && stored_in->replay().has_first_frame() && stored_in->last_step() != step.value;
+  StepReader reader(pool_, run, std::to_string(step.value), {kSnapshotUser},
+                    is_frame ? StepReader::Purpose::passing : StepReader::Purpose::reading);
   reader.set_urgency(pb::QueryTask::BULK);
   reader.restrict_to(task.version(), task.shares(static_cast<int>(number->second)));
   check_snapshot_task(task, reader.map());
@@ -299,7 +312,7 @@ DiskQuota::Reservation SnapshotFolder::reserve_room(const fs::path& folder, uint
   return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
 }
 
-// Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no sound file.
+// Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no file in use.
 void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
   const auto is_heir = [&](const PoolView& view) {
     return heirs_in(*view.config).contains({file.server(), view.self});
@@ -319,6 +332,7 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
     if (lacks_its_receipt) {
       restore_receipt(path, *own, file.receipt());
     } else if (!can_stand_in(*own, file)) {
+      if (is_left_over(view, *own, file)) return false;
       throw DataError("it has another {}", file.name());
     }
     return true;
