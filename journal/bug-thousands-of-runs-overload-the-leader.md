@@ -29,11 +29,26 @@ With 4,000 runs on which both agree, the runs take under 1 kB of an answer (`His
 | A return on an empty disk, until all took part | 60 |
 
 The last digests of 60 sampled runs were unchanged on the server that had lost its disk. But eleven epochs opened where four would do, and servers stood still for 3 to 5 s after their start.
-`test_four_thousand_runs_outlast_a_restart_and_an_empty_disk` is meant to repeat such a trial. It runs only with `DRIFTWELL_LONG_TESTS`, and has never passed.
 
-**What is left to do.**
+**A busy loop passed for stalling links.** With an optimised build on four cores, which compilers shared, the lead changed six times in two minutes from about 3,300 runs on. Each time the leader's lab was said to hold up the steps with its links.
+Its loop was always at work, so each ping waited behind a few appends, reviews and orders. The next leader had the same work. The time for which the leader's loop computes is now not charged to its links (`DelayLedgerTest.TheLeadersOwnWorkIsNoStallOfItsLinks`).
 
-- Repeat the trials on idle cores, and with thousands of long histories. No single function dominates: an append, a view and a join request each make several passes over all runs.
-- A server with an empty disk still gets all runs in one append, which goes to every server. Only the limit on runs bounds it. A join request names every run as well.
+**Runs come in pieces.** A server with an empty or old disk got all runs in one append, which went to every server, and verified all their signatures at once. It now fetches them from the leader with its commits, about 64 at a time, and verifies each piece as it comes.
+A restarted server verifies its own before it answers anybody. The append that follows names the same configuration as before, and is checked in the same way, so no rule of the consensus has changed. The situation `many-runs-missed` shows it. A server of 0.6 still gets them at once.
 
-**The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood. It runs only with `DRIFTWELL_LONG_TESTS`, and has not been run in that form.
+**The long test.** `test_four_thousand_runs_outlast_a_restart_and_an_empty_disk` runs only with `DRIFTWELL_LONG_TESTS`. Its main run keeps over 10,000 steps, and about 700 of the others have finished their 30 when the servers are killed.
+It ran once without these two changes and once with them, on four shared cores. The first time it did not yet count elections.
+
+| | Without | With |
+|---|---|---|
+| Changes of the lead during the flood | At least 6 | 0 |
+| Seconds from a restart of all servers to 20 more steps | 18 | 10 |
+| The same after a return on an empty disk | 13 | 13 |
+
+**What is left.**
+
+- Each append still costs every server time in proportion to the number of runs. When the machine's load was over 100 on 32 cores, the same pool's loops stood still for up to 2 s, and an epoch ended about every five seconds. No single function dominates.
+- A server that has fetched its pieces takes them into its log all at once. That kept it silent for 0.7 s, where 0.9 s ends the epoch. Thousands of long histories were not tried.
+- `revoke` checks each run's history and snapshots in turn. We stopped it after 80 s, when single requests took 2 s.
+
+**The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood, and is expected to fail on a crowded machine. It runs only with `DRIFTWELL_LONG_TESTS`, and has not been run in that form.

@@ -33,7 +33,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B22 | Harm outlasts a revocation, against P100 and P101 | **Open,** as [known issues](../README.md#with-a-hostile-member-or-a-stranger) |
 | B23 | A plain invitation is valid for other labs' hosts, against P161 and `invite --help` | [Fixed in the code](bugs/lab-poses-as-any-host.md), apart from [old invitations](bug-old-invitations-pose-as-hosts.md) |
 | B24 | Snapshots could not be fetched from a closed lab | [Fixed in the code](bugs/closed-labs-kept-their-snapshots.md) |
-| B25 | P160 says that an old CPU never slows the run, but it gets work if the run needs it | **Open.** Without that server such a run would wait, so only the words could change |
+| B25 | P160 says that an old CPU never slows the run, but it gets work if the run needs it | [Fixed in the code](bugs/old-cpu-computed-for-a-copy.md) where the run needs only its copies. **Open** where it needs its memory: without that server such a run would wait, so only the words could change |
 | B26 | P155 has no exception, but `merger` and physics versions before 10 never pause | **Open.** Such runs go on, with a mark. The benchmark must keep its step and reach its end, and an old version is asked for to repeat an old run, so a pause would break both |
 | B27 | P51 gives `fields=potential` and `expansion` the run's accuracy | [Fixed in the code](bugs/many-potentials-ignored-the-accuracy.md) for the first. **Open** for `expansion`, a truncated series with no softening, of which only P308 can hold: that fixes every coefficient, so no change of the code can meet P51 too |
 | B28 | The list of queries that use samples lacked `groups` | Settled. It has them |

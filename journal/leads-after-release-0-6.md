@@ -17,7 +17,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 **Waits and limits**
 
-- `remove` of a dead server took 42 s just after another's `leave`, against 4 s in 0.6.
+- `remove` of a dead server took 42 s just after another's `leave`, against 4 s in 0.6. That repeats, and is meant: those two may have both copies of a recent step, so the removal waits out the 45 s for which it stays. The command does not say so at first.
 - A large side run gets no grace for its first copies, and stalling links are judged only by the active run. A side run that repeats a step still opens a new epoch.
 - During a track through 20,000 kept steps, an unoptimised build on shared cores kept 28 of 52 steps a second, where four fifths are promised.
 - A submitter's own client can reuse the ID of its own deleted run. A hostile member can cause rechecks without a signed sample.
@@ -25,7 +25,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 **Seen once by testers of the later fixes**
 
 - A pool of 54 servers on three cores broke four rules of availability, perhaps by overload. A server under `ulimit -v` ended epoch after epoch.
-- `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB.
+- `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB. Neither came back in two trials each: `revoke` took 17 and 26 s after five of seven stores had been emptied, and `leave` 3 and 6 s after two of four.
 
 **Tests**
 

@@ -120,6 +120,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
 - [An upload took 65 times its size in memory](upload-took-any-memory.md)
 - [In a pool of up to three labs, a plain invitation could give one lab half of the votes](votes-in-a-small-pool.md)
+- [In a pool with thousands of runs, a revocation left some without their mark](revocation-left-runs-unmarked.md)
+- [In a pool with thousands of runs, a revocation silenced one leader after another](revocation-silenced-each-leader.md)
 - [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
 
 ## Replays and lost steps
@@ -349,6 +351,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [An old CPU had to compute when only its disk was needed](old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
 - [A disk that had hung before was waited for eight times as long](disk-hangs-again.md)

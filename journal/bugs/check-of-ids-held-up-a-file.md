@@ -10,4 +10,4 @@
 
 **The test.** `IdCheckTest.TakesFewRoundTripsIfIdsFollowPositions`.
 
-**The cost.** The leader holds a million IDs in place of 65,536. All IDs still pass through it, in one round trip and one sort for each million. By arithmetic that is some minutes for 1.2 billion, and `status` does not name this wait.
+**The cost.** The leader holds a million IDs in place of 65,536. All IDs still pass through it, in one round trip and one sort for each million. By arithmetic that is some minutes for 1.2 billion. `status` names this wait once it has lasted a second (`test_status_says_that_a_run_waits_for_its_check_of_ids`).
