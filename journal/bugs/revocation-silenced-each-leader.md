@@ -8,6 +8,6 @@
 
 **The fix.** The leader keeps a running total of the claims. The command fetches the configuration again only for a run that needs a review.
 
-**The test.** No test shows it. In one trial with the same pool, the leader stood still for 1.2 s and committed the revocation.
+**The test.** `HoldRestorationTest.ThousandsOfRunsTakeFewPassesOverThem`, for the leader alone. In one trial with the same pool, the leader stood still for 1.2 s and committed the revocation.
 
 **The cost.** None. The command's later checks [are still slow](../bug-thousands-of-runs-overload-the-leader.md) in such a pool.

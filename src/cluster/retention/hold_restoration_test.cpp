@@ -3,10 +3,13 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/retention/floor.h"
 #include "cluster/retention/retention_policy.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 #include "cluster/retention/submission.h"
 
@@ -234,6 +237,22 @@ TEST_F(HoldRestorationTest, ALongRunThatIsBroughtBackHasTheStepsAndCommitsOfItsE
   restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
   EXPECT_THAT(kept(), testing::AllOf(testing::IsSubsetOf(before),
                                      testing::SizeIs(testing::AllOf(testing::Gt(20), testing::Le(40)))));
+}
+
+TEST_F(HoldRestorationTest, ThousandsOfRunsTakeFewPassesOverThem) {
+  constexpr int kRuns = 4000, kMostPasses = 500;
+  commit_up_to(30);
+  for (RunId id = kRun + 1; id < kRun + kRuns; ++id) {
+    pb::Run& run = *config.add_runs() = config.runs(0);
+    run.set_id(id);
+    run.set_suspended_at(31);
+    histories[id] = histories[kRun];
+  }
+  const std::clock_t began = std::clock();
+  EXPECT_GT(kept_steps_that_fit(config.retention(), inputs(), config.runs(0), kParticles), 0);
+  const std::clock_t after_a_pass = std::clock();
+  restore();
+  EXPECT_LT(std::clock() - after_a_pass, kMostPasses * (after_a_pass - began));
 }
 
 TEST_F(HoldRestorationTest, NoStepIsHeldAgainWithoutItsCommit) {
