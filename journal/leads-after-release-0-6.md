@@ -17,7 +17,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 **Waits and limits**
 
-- `remove` of a dead server took 42 s just after another's `leave`, against 4 s in 0.6.
+- `remove` of a dead server took 42 s just after another's `leave`, against 4 s in 0.6. That repeats, and is meant: those two may have both copies of a recent step, so the removal waits out the 45 s for which it stays. The command does not say so at first.
 - A large side run gets no grace for its first copies.
 - A side run that repeats a step opens a new epoch, [by design](bugs/spoiled-step-leaves-no-doubt.md). The other runs first commit their steps under way, and then wait for that opening.
 - During a track through 20,000 kept steps, an unoptimised build on shared cores kept 28 of 52 steps a second, where four fifths are promised.
@@ -26,7 +26,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 **Seen once by testers of the later fixes**
 
 - A pool of 54 servers on three cores broke four rules of availability, perhaps by overload.
-- `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB.
+- `revoke` took over 300 s after several disks had been lost, and a `leave` 100 s for 91 kB. Neither came back in two trials each: `revoke` took 17 and 26 s after five of seven stores had been emptied, and `leave` 3 and 6 s after two of four.
 - A recovered run's step 0 gave 503 for 3 s while the status showed no shortage. Deleting a run during `revoke server` cuts its checks short, with a warning.
 - By reading, `revoke` may accuse an honest server whose history is thinned differently, and digests that are briefly out of reach may fail a series for good.
 - By reading, `delete` overlooks skipped snapshots beyond the 1,000 that are listed. It also goes ahead if the writer of a mended snapshot dies before its file is copied.
