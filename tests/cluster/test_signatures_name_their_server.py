@@ -49,5 +49,5 @@ def test_release_0_6_accepts_a_signature_that_names_it(tmp_path):
         driftwell("invite", "--pool", labs.pool, "--lab", "a", "--out", tmp_path / "a.invitation", binary=OLD)
         flags = labs.flags("a", tmp_path / "a.invitation")
         labs.launch("a", [OLD, "server", *flags, "--found", "--listen", f"0.0.0.0:{port}"])
-        wait_until(lambda: "founder" in as_operator(labs, f"https://{labs.host('a')}:{port}", "token", check=False).stdout,
-                   "the list of tokens")
+        url = f"https://{labs.host('a')}:{port}"
+        wait_until(lambda: "founder" in as_operator(labs, url, "token", check=False).stdout, "the list of tokens")

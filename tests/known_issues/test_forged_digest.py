@@ -15,13 +15,14 @@ def test_two_worlds_that_differ_in_one_particle_have_different_digests(tmp_path)
         given, written = tmp_path / f"{x}-in.hdf5", tmp_path / f"{x}-out.hdf5"
         driftwell("evolve", "--ic", "plummer:n=50", "--physics-version", 10, "--steps", 0, "--out", given)
         with h5py.File(given, "r+") as file:
-            file["PartType1/Coordinates"][0] = x * POSITION_UNIT, 1000, 0  # It lies so far out that x does not change the grid.
+            file["PartType1/Coordinates"][0] = x * POSITION_UNIT, 1000, 0  # So far out, x does not change the grid.
             file["PartType1/Velocities"][0, 0] = vx * VELOCITY_UNIT
-        done = driftwell("evolve", "--ic", given, "--physics-version", 10, "--softening", 2, "--dt", 0.001, "--steps", 0,
-                         "--out", written, "--json")
+        done = driftwell("evolve", "--ic", given, "--physics-version", 10, "--softening", 2, "--dt", 0.001,
+                         "--steps", 0, "--out", written, "--json")
         with h5py.File(written) as file:
             grid = file["Driftwell"].attrs
-            assert (grid["PositionOrigin"][0], grid["PositionUnit"], grid["VelocityUnit"]) == (0, POSITION_UNIT, VELOCITY_UNIT)
+            assert grid["PositionOrigin"][0] == 0
+            assert (grid["PositionUnit"], grid["VelocityUnit"]) == (POSITION_UNIT, VELOCITY_UNIT)
         return json_lines(done.stdout)[0]["digest"]
 
     first, second = (digest_with(*values) for values in COLLISION)
