@@ -14,7 +14,7 @@ A server with under 512 MiB maps each large block by itself. The heap is trimmed
 The gaps of the old heap then gave 163 to 184 MB, against 149 to 156 MB.
 
 **The tests.** `test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_the_limit` reaches 103 to 119 MB of its 160. Without the fix it reached 155 to 169 MB, and failed in one run of four.
-Its case with a fuller run reached 171 MB, and now 123 to 154 MB. That is too near the limit for every build, so it is among the long tests.
+Its case with a fuller run reached 171 MB, and now 123 to 154 MB. It passed the limit in none of nine runs. But 6 MB is a thin margin, and [what is left of the bug](../bug-server-can-run-out-of-memory.md) could fail it, so it is among the long tests.
 `AnswerMemoryTest`, `SchedulerTest`, `MemoryAccountTest` and `QueryEngine` have a case for each rule.
 The older system tests had set `RLIMIT_DATA` on top of a heap that was grown by a gigabyte in advance, so their hard limit never acted. They now kill a server that passes its limit.
 

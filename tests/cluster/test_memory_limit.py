@@ -61,6 +61,7 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
             goal = (status_of(labs)["step"] or 0) + 8
             wait_until(lambda: (status_of(labs)["step"] or 0) >= goal, "eight more steps", 3 * TIMEOUT_S)
             if name:
+                assert peak_bytes(labs.servers[name]) <= MEMORY
                 labs.servers[name].kill()
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
 
@@ -84,6 +85,7 @@ def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_
                 stack.enter_context(Flooding(query, labs.host(name), token))
         for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
             labs.advance(10)
+            assert peak_bytes(labs.servers[name]) <= MEMORY
             labs.servers[name].signal(fault)
         labs.advance(10)
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
