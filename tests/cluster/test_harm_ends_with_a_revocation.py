@@ -10,7 +10,7 @@ from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, drop_holds, links_
 from support.hostile_leader import HostileLeader, hostile_leader, show_replacement_as_done
 from support.pool import ask
 from support.program import driftwell, evolve_digests, wait_until
-from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+from support.stored_steps import get_json, overfilled_pool, pool_of, status_of, wait_for_step
 
 LAST = 2 * KEEP_EVERY
 
@@ -187,9 +187,8 @@ def test_a_paused_run_loses_its_false_commits_and_stays_paused(tmp_path):
 
 
 def test_false_commits_end_even_if_the_disks_have_no_room_for_a_second_run(tmp_path):
-    with pool_of(tmp_path, "abc" + HOSTILE, "--disk", "20MB") as labs:
+    with overfilled_pool(tmp_path, "abc" + HOSTILE, "20MB", 60000, "plummer", 10**6) as labs:
         labs.servers.pop(HOSTILE).kill()
-        labs.operate("submit", "--ic", "plummer:n=54000", "--accuracy", 0.01, "--steps", 10**6)
         labs.advance(1)
         labs.operate("pause")
         assert "disk space" in labs.operate("submit", "--branch", 0, "--name", "other", check=False).stderr

@@ -2,17 +2,20 @@
 
 import time
 
+import pytest
+
 from support.known_issue import known_issue
 from support.stored_steps import pool_of, status_of
 
 
-def test_a_shown_step_is_answered_without_a_refusal_in_a_healthy_pool(tmp_path):
-    """The steps that are read first take the room of the waypoints from which the later ones would be recomputed."""
+@pytest.mark.parametrize("first_after_s, reads", [(25, 1), (10, 3)])
+def test_a_shown_step_is_answered_without_a_refusal_in_a_healthy_pool(tmp_path, first_after_s, reads):
+    """One read is late only in a busy pool. Its step then takes the room of a waypoint that later reads need."""
     with pool_of(tmp_path, "abcd", "--disk", "20MB") as labs:
         labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01, "--substeps", 4, "--steps", 1900)
-        time.sleep(10)
+        time.sleep(first_after_s)
         answers = []
-        for _ in range(3):
+        for _ in range(reads):
             step = status_of(labs)["step"]
             time.sleep(25)
             answers.append(labs.request("a", f"/v1/steps/{step}"))

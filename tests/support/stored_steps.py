@@ -141,7 +141,7 @@ def submit_largest_run_and_lose(labs, lost):
 
 
 @contextlib.contextmanager
-def overfilled_pool(folder, names, disk, particles):
+def overfilled_pool(folder, names, disk, particles, model="merger", steps=1900):
     """A pool with a run that its disks would not accept any more, like one that an older release has accepted."""
     def restart_with(*flags):
         for server in labs.servers.values():
@@ -152,12 +152,12 @@ def overfilled_pool(folder, names, disk, particles):
 
     with pool_of(folder, names) as labs:
         restart_with("--memory", "70MB")  # So the run waits, and none of its steps is promised room on the large disks.
-        labs.operate("submit", "--ic", f"merger:n={particles}", "--accuracy", 0.01, "--steps", 1900)
+        labs.operate("submit", "--ic", f"{model}:n={particles}", "--accuracy", 0.01, "--steps", steps)
         restart_with("--disk", disk)
         yield labs
 
 
 def read_a_shown_step(labs):
     step = status_of(labs)["step"]
-    wait_until(lambda: status_of(labs)["oldest"] > step, "the step to leave the disks")
+    wait_until(lambda: status_of(labs)["oldest"] > step, "the step to leave the disks", 30)
     return labs.request("a", f"/v1/steps/{step}")
