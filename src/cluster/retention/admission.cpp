@@ -83,11 +83,16 @@ std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, 
   pb::Run longer = run;
   longer.set_last_step(last_step);
   const uint64_t particles = particles_of(inputs.config, inputs.histories, run);
-  const RoomForRun room = room_for_run(inputs.config.retention(), inputs, longer, particles);
+  // A run that exists is not ended for want of waypoints, since an older release may have accepted it.
+  const auto room_for = [&](const pb::Run& settings) {
+    RoomForRun room = room_for_run(inputs.config.retention(), inputs, settings, particles);
+    room.needed -= room.for_waypoints;
+    return room;
+  };
+  const RoomForRun room = room_for(longer);
   // Other runs may have been given the room of one that has ended.
   const bool has_ended = history_of(inputs.histories, run.id()).end().value > run.last_step();
-  const bool has_its_room =
-      !has_ended && room.needed <= room_for_run(inputs.config.retention(), inputs, run, particles).needed;
+  const bool has_its_room = !has_ended && room.needed <= room_for(run).needed;
   return has_its_room || room.needed <= room.left ? "" : describe_lack(room);
 }
 

@@ -249,7 +249,10 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
   // The least that it needs must also fit, beside the other runs, on the disks that the loss of a machine leaves.
   const double least = room.needed + least_bytes_to_recompute(run, step);
   const double at_risk = ends_soon(run) ? 0 : inputs.disks.share_at_risk;
-  room.needed = std::max(room.needed + for_shown_steps, (least + at_risk * (taken - shared_log)) / (1 - at_risk));
+  const double to_bear_a_loss = (least + at_risk * (taken - shared_log)) / (1 - at_risk);
+  const double without_waypoints = std::max(room.needed + bytes_to_recompute(run, step), to_bear_a_loss);
+  room.needed = std::max(room.needed + for_shown_steps, to_bear_a_loss);
+  room.for_waypoints = room.needed - without_waypoints;
   if (run.keep_every() > 0) {
     const uint64_t asked_for = kept_steps_to_come(run, run.first_step());
     room.kept =

@@ -43,6 +43,7 @@ struct RoomForRun {
   double kept = 0;     // For the other steps that it will keep.
   double left = 0;     // What the other runs leave, with those that wait for their turn.
   double uploads = 0;  // The part of that which other uploads take.
+  double for_waypoints = 0;  // The part of `needed` without which shown steps only come later.
 };
 // The run that is `stopped` for it will have no more steps to recompute.
 RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
