@@ -201,6 +201,7 @@ def test_an_order_whose_client_gave_up_makes_no_series(start):
     late, other = pool.servers[:2]
     address = urllib.parse.urlsplit(late.url)
     os.kill(late.pid, signal.SIGSTOP)
+    time.sleep(1)  # Its threads do not all stop at once.
     with socket.create_connection((address.hostname, address.port)) as connection:
         connection.sendall(f"POST {target('series', query='sums')} HTTP/1.1\r\nHost: pool\r\n"
                            f"Authorization: Bearer {pool.token}\r\nContent-Length: 0\r\n\r\n".encode())

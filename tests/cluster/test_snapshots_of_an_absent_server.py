@@ -4,7 +4,7 @@ import time
 
 from support.program import wait_until
 from support.snapshot_copies import SMALL, TWO_LOOKS_S, holders, stop, write_snapshot
-from support.stored_steps import get_json, pool_of, wait_for_step
+from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
 
 def test_a_snapshot_that_is_taken_away_meanwhile_holds_up_no_removal(tmp_path):
@@ -37,7 +37,7 @@ def test_a_server_that_died_before_the_first_snapshot_is_not_blamed_for_it(tmp_p
 def test_a_short_absence_of_the_leader_copies_no_snapshot(tmp_path):
     with pool_of(tmp_path, "abcde") as labs:
         write_snapshot(labs, 2000)
-        stop(labs, [labs.status()["leader"]])
+        stop(labs, [status_of(labs)["leader"]])
         time.sleep(TWO_LOOKS_S)
         assert len(list(tmp_path.glob("*/snapshots/*/snapshot_*.hdf5"))) == 2 * len(holders(labs))
 
@@ -50,7 +50,7 @@ def test_a_leader_that_dies_just_after_a_later_snapshot_causes_no_third_copy(tmp
         wait_until(lambda: not get_json(labs, "/v1/runs/a/snapshots")["pending"], "its copies")
         labs.operate("submit", "--ic", "plummer:n=100", "--name", "c", "--steps", 0, "--copies", 3)
         wait_for_step(labs, 0, "c")
-        stop(labs, [labs.status()["leader"]])
+        stop(labs, [status_of(labs)["leader"]])
         time.sleep(TWO_LOOKS_S)
         assert len(list(tmp_path.glob("*/snapshots/*/snapshot_*.hdf5"))) == 2 * len(holders(labs))
 
@@ -58,7 +58,7 @@ def test_a_leader_that_dies_just_after_a_later_snapshot_causes_no_third_copy(tmp
 def test_a_new_leader_restores_a_copy_that_was_lost_as_the_old_one_went(tmp_path):
     with pool_of(tmp_path, "abcde") as labs:
         write_snapshot(labs, 2000)
-        leader = labs.status()["leader"]
+        leader = status_of(labs)["leader"]
         lost, copies = next(each for each in holders(labs).items() if leader not in each[1])
         labs.servers.pop(leader).kill()
         min(copies.values()).unlink()
