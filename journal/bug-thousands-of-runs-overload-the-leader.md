@@ -45,10 +45,13 @@ It ran once without these two changes and once with them, on four shared cores. 
 | Seconds from a restart of all servers to 20 more steps | 18 | 10 |
 | The same after a return on an empty disk | 13 | 13 |
 
+A second trial with the changes **failed**, on 14 shared cores while the machine's load was 60 to 80. The lead changed at least six times during the flood, four of them for links that seemed to stall: time in which the loop waits for a core is still charged.
+All of the test's other checks held, with 11 s after the restart and 16 s after the empty disk. So the one pass does not show that the lead now holds, and the two columns had different loads.
+
 **What is left.**
 
 - Each append still costs every server time in proportion to the number of runs. When the machine's load was over 100 on 32 cores, the same pool's loops stood still for up to 2 s, and an epoch ended about every five seconds. No single function dominates.
 - A server that has fetched its pieces takes them into its log all at once. That kept it silent for 0.7 s, where 0.9 s ends the epoch. Thousands of long histories were not tried.
 - `revoke` checks each run's history and snapshots in turn. We stopped it after 80 s, when single requests took 2 s.
 
-**The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood, and is expected to fail on a crowded machine. It runs only with `DRIFTWELL_LONG_TESTS`, and has not been run in that form.
+**The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood, and is expected to fail on a crowded machine. It runs only with `DRIFTWELL_LONG_TESTS`. Beside that second trial it failed as expected, with two changes of the lead.
