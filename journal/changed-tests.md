@@ -617,3 +617,29 @@ The other commits in that range add cases or rules, adapt fixtures or wrap lines
 
 The lead engineer then restored the dropped cases of 03689d92, b0c158d9 and eadb601c, and reworded P425. The reviewer has not read those changes.
 The looser limits of eadb601c stay, the alert for a run that is too large to check has no test, and the objection to 41dabc9c is open.
+
+### Changes after 87ae378f
+
+An independent reviewer (a model), who wrote none of these, read the changes to existing tests, promises and guides, and ran nothing. It also read the commits that answered its objections.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| d704a272, 35c298d4 | Runs that `submit` now refuses get their small disks after they are accepted. Unit tests follow the new reserve | The old tests were not wrong: the product changed. The first commit was **not as strict**. It shrank a fault test's run, and dropped a limit of 30 s and a case without saying so. The second restores all three. Tests of the largest accepted run get smaller runs, and some of the old sizes stay as oversized runs |
+| 53155429, d3650bbe, 1d2008df | A count of events replaced a seed's 60 s of CPU time | **Not as strict,** since every thousand events got 60 s. It was undone. A flag can raise the limit for a campaign, and the listed seeds do not use it |
+| 259708bd | A newcomer's missing journal counts only after a power cut, or if it never caught up | Stricter. It settles the objection to 41dabc9c |
+| 7699f0b1 | Outlines must meet half the accuracy again, in 11 of 12 cases, with fewer near slices | Stricter. One case and the counts at 1e-5 stay looser than before eadb601c |
+| d7d3828f, 6f97b941 | Tests of `--memory` kill a server by its resident peak, and do not limit its address space | As strict. The old limit included a gigabyte of unused heap. The peaks of departing servers are now checked too |
+| 79088961, 67ab5627 | A test of full servers went back to the expected failures, unchanged. A new one has a fifth fewer particles in CI | Accepted, though the second is a lighter load. Its first size, which came within 6 MB of the limit, stays as a long test |
+| d47764fc | A large answer holds up only those that do not fit beside it | Justified by P314. Those that do not fit must still wait |
+| 531d7c48 | The referee reads a series' rows with their order's number | As strict. A copy now needs its order too |
+| 1aaf38d5 | The test of a slow link shares its set-up | As strict, with the same rate, steps and limits |
+| 0d98f728 | Two expected failures show what is left of their bugs | As strict. Their old cases are ordinary tests in 82e0f94f and e6ab4e37 |
+| 5fe32a05, 178228d9 | Four expected failures became ordinary tests, with their fixes | Stricter, and the old cases stay |
+| c1d65319, 0794f29b, a2a17e9d | The new trial with 4,000 runs has smaller suites, compares a fixed range, and demands one leader | Stricter, with as many runs. Its first suites were too large for `--vary` |
+| 06292848 | Tests of snapshots ask again for a status. P425 names its alert again | As strict. P425 had lost that alert, which de5d21a6 tests |
+| d61a0c33 | The guide to models names the runs that do not pause | Accepted. Another guide said so already, the behaviour and P155 are the same, and the disagreement stays open |
+
+Each change that accepts more was in a commit of tests alone. The other commits add cases or adapt fixtures.
+
+**One objection stands.** `submit` refuses runs that meet the condition of P338, since it reserves eight steps and not five, and `resume --steps` can be refused, which P247 does not say.
+Three of those steps are for waypoints, which make a late answer rarer but do not end it. The changelog and the guide to storage state these costs, but some users of small disks lose by them.
