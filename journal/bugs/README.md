@@ -440,6 +440,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A series was given out as whole while one server had it](series-was-given-out-with-one-copy.md)
 - [The files of series were not scrubbed](series-were-not-scrubbed.md)
 - [One client's hang-up cut another's download](shared-download-was-cut.md)
+- [Beside a run, a `field` of many points never came](slow-field-never-came.md)
 - [Two slow readers shut everyone out of bulk work](slow-readers-block-bulk-work.md)
 - [One small server made series fail for good](small-keeper-failed-a-series.md)
 - [A 503 from a server that was out of touch named no run](stale-refusal-names-no-run.md)

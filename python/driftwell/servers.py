@@ -28,7 +28,8 @@ CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
 FIRST_SILENCE_S = 15
 CATALOGUE_SILENCE_S = 240  # To hang up would throw the work away, so a server that is alive is waited for.
-POTENTIALS_SILENCE_S = 86_400  # They are computed in the idle time of a busy pool.
+GRAVITY_SILENCE_S = 86_400  # Potentials and fields are computed in the idle time of a busy pool.
+GRAVITY_ROUTES = "/field", "/rotation-curve", "/expansion", "/force-check"
 CROWDED_S = 12  # A crowded server may let a new connection wait for 10 s.
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
@@ -237,8 +238,8 @@ class Servers:
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
         if path.endswith("/groups") or query.keys() & {"group", "debris", "not_group"}:
             silence_s = CATALOGUE_SILENCE_S
-        if "potential" in query.get("fields", "").split(","):
-            silence_s = POTENTIALS_SILENCE_S
+        if path.endswith(GRAVITY_ROUTES) or "potential" in query.get("fields", "").split(","):
+            silence_s = GRAVITY_SILENCE_S
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
         hung, untrusted = set(), set()
         # One hung server's silence may outlast the patience, and says nothing about the others.

@@ -78,6 +78,20 @@ def test_potentials_are_waited_for(monkeypatch):
     assert file.read() == b'"answer"'
 
 
+@pytest.mark.parametrize("route", ["field", "rotation-curve", "expansion", "force-check"])
+def test_sums_of_gravity_are_waited_for(monkeypatch, route):
+    monkeypatch.setattr(servers, "FIRST_SILENCE_S", 0.2)
+
+    def slow(target):
+        time.sleep(1 if route in target else 0)
+        return json_answer("answer")
+
+    with stand_in(slow) as url:
+        file = io.BytesIO()
+        servers.Servers([url], "token", None, 0.1, False).fetch(file, f"/v1/steps/1/{route}")
+    assert file.read() == b'"answer"'
+
+
 def test_a_worker_that_ends_within_a_progress_bar_blocks_nobody():
     pool = servers.Servers(["http://127.0.0.1:1"], "token", None, 1, False)
 

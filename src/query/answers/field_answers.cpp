@@ -14,7 +14,7 @@
 namespace driftwell {
 namespace {
 
-// The most points together cost a server about as much as one force calculation.
+// The most points of a rotation curve cost a server about as much as one force calculation.
 constexpr uint64_t kMaxRadii = 32;
 constexpr size_t kPointsOnCircle = 8;
 constexpr size_t kMaxPoints = 10'000;

@@ -173,6 +173,8 @@ class StepReader {
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
   Sums add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const;
   ScanRequest request_for(pb::QueryTask task, std::vector<pb::Part> parts) const;
+  // Keeps the step askable for as long as the result lives.
+  std::shared_ptr<void> keep_renewing() const;
   pb::PartialResult scan(pb::QueryTask task, std::vector<pb::Part> parts);
   std::vector<pb::PartialResult> scan_each(std::vector<pb::QueryTask> tasks);
 
