@@ -121,6 +121,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
 - [An upload took 65 times its size in memory](upload-took-any-memory.md)
 - [In a pool of up to three labs, a plain invitation could give one lab half of the votes](votes-in-a-small-pool.md)
+- [In a pool with thousands of runs, a revocation left some without their mark](revocation-left-runs-unmarked.md)
+- [In a pool with thousands of runs, a revocation silenced one leader after another](revocation-silenced-each-leader.md)
 - [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
 
 ## Replays and lost steps
@@ -355,6 +357,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [An old CPU had to compute when only its disk was needed](old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
 - [A disk that had hung before was waited for eight times as long](disk-hangs-again.md)
@@ -451,6 +454,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
 - [`bound` and `groups` lost much of a merging galaxy's mass in single steps](unbinding-ran-away.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
+- [Holders, errands, fields and moves claimed no memory](work-claimed-no-memory.md)
+- [One query for potentials blocked small ones for minutes](potentials-blocked-small-queries.md)
 - [A bound satellite on a wide orbit had no host](wide-satellite-had-no-host.md)
 
 ## The HTTP server
@@ -521,6 +526,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A former leader called a new token wrong, and accepted a revoked one](new-token-got-a-401.md)
 - [An invitation that was written under a fast clock survived `revoke server`](invitation-from-the-future.md)
 - [Any lab could pose as any host](lab-poses-as-any-host.md)
+- [A restored folder certified no host](restored-folder-certified-no-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
