@@ -631,7 +631,7 @@ An independent reviewer (a model), who wrote none of these, read the changes to 
 | d7d3828f, 6f97b941 | Tests of `--memory` kill a server by its resident peak, and do not limit its address space | As strict. The old limit included a gigabyte of unused heap. The peaks of departing servers are now checked too |
 | 79088961, 67ab5627 | A test of full servers went back to the expected failures, unchanged. A new one has a fifth fewer particles in CI | Accepted, though the second is a lighter load. Its first size, which came within 6 MB of the limit, stays as a long test |
 | d47764fc | A large answer holds up only those that do not fit beside it | Justified by P314. Those that do not fit must still wait |
-| 531d7c48 | The referee reads a series' rows with their order's number | As strict. A copy now needs its order too |
+| 531d7c48, 9774fb42 | The referee reads a series' rows with their order's number | As strict. A copy now needs an undamaged order too |
 | 1aaf38d5 | The test of a slow link shares its set-up | As strict, with the same rate, steps and limits |
 | 0d98f728 | Two expected failures show what is left of their bugs | As strict. Their old cases are ordinary tests in 82e0f94f and e6ab4e37 |
 | 5fe32a05, 178228d9 | Four expected failures became ordinary tests, with their fixes | Stricter, and the old cases stay |
@@ -643,3 +643,5 @@ Each change that accepts more was in a commit of tests alone. The other commits 
 
 **One objection stands.** `submit` refuses runs that meet the condition of P338, since it reserves eight steps and not five, and `resume --steps` can be refused, which P247 does not say.
 Three of those steps are for waypoints, which make a late answer rarer but do not end it. The changelog and the guide to storage state these costs, but some users of small disks lose by them.
+
+At the time of this review, 53155429, d3650bbe, 1d2008df, 259708bd and 9774fb42 had not been merged. Without 259708bd, the objection to 41dabc9c stays open.
