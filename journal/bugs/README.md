@@ -404,6 +404,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`groups` missed most of the stars about close black holes](groups-missed-close-black-holes.md)
 - [`groups` split a lone disc, or left much of it out](groups-split-a-lone-disc.md)
 - [`groups` cut a galaxy in two, or gave it to its partner](groups-split-or-lost-a-galaxy.md)
+- [`groups` and a query about one group waited for each other](groups-waited-in-a-circle.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
 - [A host took the ID of its finely sampled satellite](host-took-its-satellites-id.md)
@@ -418,6 +419,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Orders that came at once passed the limit on series](orders-at-once-passed-the-limit.md)
 - [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
 - [A series that waited for a paused run said that it was computing](paused-series-said-computing.md)
+- [One query for potentials blocked small ones for minutes](potentials-blocked-small-queries.md)
 - [Potentials were 0 if one type had a tiny softening](potentials-with-a-tiny-softening.md)
 - [`record` wrote the record of a deleted run](record-of-a-deleted-run.md)
 - [Records took memory that nothing counted](records-took-any-memory.md)
@@ -454,9 +456,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
 - [`bound` and `groups` lost much of a merging galaxy's mass in single steps](unbinding-ran-away.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
-- [Holders, errands, fields and moves claimed no memory](work-claimed-no-memory.md)
-- [One query for potentials blocked small ones for minutes](potentials-blocked-small-queries.md)
 - [A bound satellite on a wide orbit had no host](wide-satellite-had-no-host.md)
+- [Holders, errands, fields and moves claimed no memory](work-claimed-no-memory.md)
 
 ## The HTTP server
 

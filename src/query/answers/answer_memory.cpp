@@ -21,6 +21,14 @@ Admission::Ticket AnswerMemory::claim_for_errand(uint64_t bytes, const Cancellat
   return enter({"", &cancellation, MemoryUse::work, bytes});
 }
 
+Admission::Ticket AnswerMemory::await_errands(const Cancellation& request) {
+  const std::lock_guard lock(mutex_);
+  return {this, [this, entry = awaiting_errands_.insert(&request)](void*) {
+            const std::lock_guard held(mutex_);
+            awaiting_errands_.erase(entry);
+          }};
+}
+
 // Beside its largest answer, a user gets no more than its share of the sure part, and must leave the rest to others.
 bool AnswerMemory::fits_beside_others(const Entry& wanted) const {
   uint64_t all = wanted.bytes, largest = wanted.bytes;
@@ -38,10 +46,13 @@ Admission::Ticket AnswerMemory::enter(const Entry& wanted) {
   constexpr auto kLookAgainAfter = 100ms;
   std::unique_lock lock(mutex_);
   const auto entry = waiting_.insert(waiting_.end(), wanted);
-  const auto is_own = [&](const Entry& other) { return other.request == wanted.request; };
+  const auto waits_for_it = [&](const Entry& other) {
+    return other.request == wanted.request || (wanted.use == MemoryUse::work && other.use == MemoryUse::answers &&
+                                               awaiting_errands_.contains(other.request));
+  };
   const auto may_enter = [&] {
     return fits_beside_others(wanted) ||
-           (running_.empty() ? entry == waiting_.begin() : std::ranges::all_of(running_, is_own));
+           (running_.empty() ? entry == waiting_.begin() : std::ranges::all_of(running_, waits_for_it));
   };
   bool enters = may_enter();
   for (Duration waited{}; !enters && waited < kAdmissionTime && !wanted.request->cancelled();) {

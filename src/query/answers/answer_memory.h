@@ -7,6 +7,7 @@
 
 #include <list>
 #include <mutex>
+#include <set>
 
 #include "env/memory_account.h"
 #include "query/answers/admission.h"
@@ -30,6 +31,8 @@ class AnswerMemory {
 
   // Waits for as long as other errands leave no room. Throws a 429 if answers leave none for too long.
   Admission::Ticket claim_for_errand(uint64_t bytes, const Cancellation& cancellation);
+  // While the ticket lasts, that request's answer holds up no errand. It may be waiting for another request's.
+  Admission::Ticket await_errands(const Cancellation& request);
 
  private:
   struct Entry {
@@ -52,6 +55,7 @@ class AnswerMemory {
   const std::unique_ptr<Condition> ended_;
   std::list<Entry> waiting_;  // Oldest first.
   std::list<Entry> running_;
+  std::multiset<const Cancellation*> awaiting_errands_;
 };
 
 }  // namespace driftwell

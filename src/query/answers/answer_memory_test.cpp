@@ -90,5 +90,16 @@ TEST_F(AnswerMemoryTest, AFullServerDoesOneErrandAtATimeAndNoneWaitsForItsOwnAns
   EXPECT_NE(memory.claim_for_errand(20 * kMegabyte, other), nullptr);
 }
 
+TEST_F(AnswerMemoryTest, AnAnswerThatAwaitsACatalogueHoldsUpNoErrandOfAnotherRequest) {
+  MemoryAccount::Claim particles(account, MemoryUse::particles);
+  particles.set(700 * kMegabyte);
+  const Cancellation picture;
+  const Admission::Ticket answer = memory.claim("ada", 20 * kMegabyte, picture);
+  Admission::Ticket waiting = memory.await_errands(picture);
+  EXPECT_NE(memory.claim_for_errand(20 * kMegabyte, impatient), nullptr);
+  waiting.reset();
+  EXPECT_THROW(memory.claim_for_errand(20 * kMegabyte, impatient), ClientGone);
+}
+
 }  // namespace
 }  // namespace driftwell
