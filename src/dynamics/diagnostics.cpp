@@ -109,22 +109,22 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
     }
     return std::min(earlier, later);
   };
-  const auto judge = [&](const ExternalField& part, double core) {
+  const auto judge = [&](const ExternalField& part, double core, bool counts_bending) {
     for (size_t i = 0; i < end - begin; ++i) {
       const auto squared = [i](const auto& v) { return v[0][i] * v[0][i] + v[1][i] * v[1][i] + v[2][i] * v[2][i]; };
       const double least = std::min(core, physics.softening[particles.type[begin + i]]);
       double radius_squared = squared(part.position);
-      if (std::isfinite(core) && squared(part.acceleration) > 0)
+      if (counts_bending && squared(part.acceleration) > 0)
         radius_squared = std::max(radius_squared, squared_speed(i) * squared_speed(i) / squared(part.acceleration));
       const double length_squared =
           std::max(least * least, kExternalLengthOverRadius * kExternalLengthOverRadius * radius_squared);
       if (length_squared > 0) sharpest = std::max(sharpest, squared(part.acceleration) / length_squared);
     }
   };
-  judge(field, INFINITY);
+  judge(field, INFINITY, false);
   for (const ExternalPotential& term : physics.external.terms()) {
     if (physics.version >= kFirstVersionThatSeesCores && core_of(term) < std::ranges::max(physics.softening))
-      judge(ExternalField(with_only(physics, term), particles, begin, end), core_of(term));
+      judge(ExternalField(with_only(physics, term), particles, begin, end), core_of(term), can_be_flown_past(term));
   }
   return sharpest * sharpness_unit * sharpness_unit;
 }

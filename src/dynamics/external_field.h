@@ -23,9 +23,12 @@ ExternalForce external_force(const Physics& physics, const Vector& position);
 ExternalForce external_force(const Physics& physics, const Particles& particles, size_t index);
 
 // The potentials are not softened. One whose own core is smaller than a particle's softening is judged by that core.
-// Its distance then counts as no less than v^2 / a, the radius to which it bends the particle's path. That is the same
-// on a circular orbit, and far more for a particle that flies past a small mass.
 double core_of(const ExternalPotential& term);
+// If so, its distance then counts as no less than v^2 / a, the radius to which it bends the particle's path. That is
+// the same on a circular orbit, and far more beside a small mass. But every orbit crosses a disc.
+inline bool can_be_flown_past(const ExternalPotential& term) {
+  return term.kind != ExternalPotential::Kind::miyamoto_nagai;
+}
 Physics with_only(Physics physics, const ExternalPotential& term);
 
 // The same values for the particles in [begin, end), which must be at most kMaxParticles long. Element 0 of each array

@@ -90,8 +90,8 @@ double external_time_step(const Physics& physics, const ExtendedBody& body) {
   smooth.external = {};
   for (const ExternalPotential& term : physics.external.terms()) {
     if (core_of(term) < softening) {
-      step = std::min(
-          step, least_step_between(with_only(physics, term), reached, outermost, core_of(term), squared_speed_at));
+      step = std::min(step, least_step_between(with_only(physics, term), reached, outermost, core_of(term),
+                                               can_be_flown_past(term) ? std::function(squared_speed_at) : nullptr));
     } else {
       smooth.external.add(term);
     }

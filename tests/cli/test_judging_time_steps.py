@@ -69,6 +69,12 @@ def test_a_small_point_mass_hardly_shortens_the_default_step_of_a_radial_orbit(e
     assert evolve(satellite, 1, *HOST, "--external", "plummer:mass=4e-4,scale=1e-6").lines[1]["time"] > alone / 2
 
 
+def test_the_default_step_resolves_a_thin_external_disc(evolve):
+    result = evolve("plummer:n=300,seed=1", 3000, "--external", "miyamoto-nagai:mass=10,a=3,b=0.01",
+                    "--external", "nfw:mass=1000,scale=16")
+    assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.01)
+
+
 def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve):
     own = evolve(DWARF, 1).lines[1]["time"]
     assert evolve(DWARF + ",x=300,vy=120", 1, *HOST).lines[1]["time"] == own
