@@ -30,6 +30,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 - A recovered run's step 0 gave 503 for 3 s while the status showed no shortage. Deleting a run during `revoke server` cuts its checks short, with a warning.
 - By reading, `revoke` may accuse an honest server whose history is thinned differently, and digests that are briefly out of reach may fail a series for good.
 - By reading, `delete` overlooks skipped snapshots beyond the 1,000 that are listed. It also goes ahead if the writer of a mended snapshot dies before its file is copied.
+- `bound` counted a compact passer at 1.3 to 1.65 times the escape speed as part of its host. `groups` gave a satellite inside a disc two to six times its own particles.
 
 **Tests**
 

@@ -167,6 +167,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A metadata log of over 2 GiB was replaced by an empty one](metadata-log-written-as-empty.md)
 - [A misplaced page in the metadata log passed as sound](misplaced-page-in-the-metadata-log.md)
 - [A second server with the same name and address stayed if it joined quickly](namesake-joined-before-its-check.md)
+- [A returning server stayed out for as long as a suite of short runs lasted](no-rejoining-during-a-suite.md)
 - [A note from a second founding stopped the true pool](note-of-another-founding.md)
 - [Old disks in two labs took the pool back](old-disks-in-two-labs.md)
 - [A rightful member exited on the word of a server that was out of date](outdated-refusal-ends-a-server.md)

@@ -43,6 +43,7 @@ void Leader::open(Campaign::Outcome won) {
   leader_epoch_->cold_start = won.cold_start;
   leader_epoch_->trust = won.trust;
   leader_epoch_->opened = context_.now();
+  joins_.announce_backlogs(won.present);
   runs_.open_epoch(std::move(won.present));
   leader_epoch_->seen = ids_of(participants());
   if (const std::optional<Duration> wait = joins_.await_backlogs()) {

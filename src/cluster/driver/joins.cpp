@@ -88,9 +88,16 @@ pb::Datagram Joins::redirect() const {
   return datagram;
 }
 
-std::optional<Duration> Joins::await_backlogs() {
+void Joins::announce_backlogs(const std::map<ServerId, pb::NodeStatus>& present) {
   pb::Datagram datagram = redirect();
   datagram.mutable_redirect()->set_lacks_many_commits(true);
+  for (const auto& [id, node_status] : present) {
+    if (id != context_.self && lacks_pieces(context_, metadata_, node_status, kPiecesInAnAppend))
+      context_.notify(id, datagram);
+  }
+}
+
+std::optional<Duration> Joins::await_backlogs() {
   std::vector<std::string> names;
   uint64_t lacking = 0;
   for (const auto& [id, node_status] : lead_.participants()) {
@@ -105,7 +112,6 @@ std::optional<Duration> Joins::await_backlogs() {
   const Duration patience = 2 * election::kBacklogPieceTimeouts * context_.suspicion_timeout;
   if (names.empty() || now - wait.last_progress > patience) return std::nullopt;
 
-  for (const std::string& name : names) context_.notify(server_id(name), datagram);
   wait.reason = {fmt::format("the pool needs {}, which must first fetch many commits or runs", list_some(names)),
                  names};
   if (wait.began == now) spdlog::info("The run waits: {}", wait.reason.why);

@@ -28,8 +28,11 @@ class Joins {
   bool must_wait_for_votes(ServerId server) const { return votes_.must_wait(server); }
   // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
   void welcome();
-  // The participants of a new epoch that lack too many commits for its first append are told to fetch them. Returns
-  // how long to wait before the next prepare round, or nothing if there are none, or if they get no further.
+  // Tells those to fetch their commits that lack too many for a new epoch's first append. One that is left out would
+  // not ask by itself while one short epoch follows another.
+  void announce_backlogs(const std::map<ServerId, pb::NodeStatus>& present);
+  // How long to wait for such participants before the next prepare round. Nothing if there are none, or if they get no
+  // further.
   std::optional<Duration> await_backlogs();
   BlockedReason awaited_backlogs() const { return backlog_wait_ ? backlog_wait_->reason : BlockedReason{}; }
   // The alert outlasts the server's return, since the changes do not come back with it.
