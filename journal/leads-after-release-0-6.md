@@ -31,5 +31,4 @@ The authors of those fixes and their testers (all models) named these. None has 
 **Tests**
 
 - Under load, `test_the_guide_on_a_moving_run` once got "too many separate systems", before the fix for small runs with a short softening. The case "in turn, with no time to check" of `test_harm_ends_with_a_revocation.py` once gave no advice. Neither cause is proven.
-- The simulator does not yet cover the limit on a lab's votes, nor rot, power cuts and full disks under series, digests and snapshots.
 - No tester has tried the fixes for wrong clocks, flipped bits, votes, or a snapshot's last copy.

@@ -4,7 +4,7 @@ Most bugs of release 0.6 lay in parts that the simulator replaced or left out. [
 The first 60 seeds of each found [a series that hung](bugs/series-hung-after-a-revocation.md), and a new situation found that [repair can pass its limit](bugs/repair-can-pass-its-limit.md).
 
 **Real files.** HDF5 writes its own files, so snapshots cannot go behind `Disk`. The simulator gives each server a real folder instead, and controls only the threads, the date and the random choices.
-Seeds still repeat exactly. The price is that these files lose nothing in a power cut.
+Seeds still repeat exactly. With `--file-faults` the linker hands the simulator each `fsync`, so that a power cut can take the rest. The files then also rot and meet full disks. Its first 160 seeds found no bug.
 
 **Caps.** Eleven limits shrink. Those that clients meet stay, since the referees take most refusals for bugs.
 

@@ -152,6 +152,40 @@ void split_during_a_change(const Actors& actors) {
   for (const auto& [host, event] : *events) judge(*host, event);
 }
 
+void join_with_plain_invitations(const Actors& actors) {
+  World& world = actors.world;
+  Chance& chance = world.timeline.chance;
+  world.on_view = [judge = world.on_view](Host& host, const PoolView& view) {
+    judge(host, view);
+    std::map<std::string, int> votes;
+    for (const pb::MemberEntry& member : view.config->members()) ++votes[member.server().lab()];
+    for (const auto& [lab, count] : votes)
+      require(2 * count < view.config->members_size(), "{} has {} of {} votes", lab, count,
+              view.config->members_size());
+  };
+  advance(actors, 5);
+  std::vector<Host*> newcomers;
+  for (Host& host : world.hosts) {
+    if (!host.wanted) newcomers.push_back(&host);
+  }
+  while (!newcomers.empty()) {
+    Host* host = chance.among(newcomers);
+    std::erase(newcomers, host);
+    host->wanted = true;
+    host->start();
+    world.timeline.run(chance.skewed(0s, 3s));
+    if (chance.happens(0.5)) actors.faults.strike();
+  }
+  actors.faults.heal();
+  const auto is_out = [&](const Host& host) { return !actors.referee.is_member(host); };
+  await(world, "enrol all that may vote", [&] { return std::ranges::count_if(world.hosts, is_out) <= 2; });
+  world.timeline.run(10s);
+  for (Host& host : world.hosts) {
+    host.wanted = !is_out(host);
+    if (!host.wanted) host.crash();
+  }
+}
+
 void crash_during_a_wave_of_joins(const Actors& actors) {
   World& world = actors.world;
   advance(actors, 5);

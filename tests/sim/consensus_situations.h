@@ -18,6 +18,10 @@ void split_during_a_change(const Actors& actors);
 // servers in place of five members. No other server has restarted, so the five must go on.
 void crash_during_a_wave_of_joins(const Actors& actors);
 
+// Amid faults, eight servers with plain invitations ask to join three members in three labs. Five are of the first lab.
+// No lab may ever have half of the votes, and in the end all must be members but the two that this rule keeps out.
+void join_with_plain_invitations(const Actors& actors);
+
 // A server's first plan and append of an epoch come so late that it has stood for election, and has learned the
 // append's configuration from the answers. It must still take the append.
 void overtake_an_append(const Actors& actors);

@@ -48,6 +48,9 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
   for (const Kind& kind : all) {
     if (chance_.happens(0.4)) kinds_.push_back(kind);
   }
+  if (!world.scenario.file_faults) return;
+  for (const auto strike : {&Faults::cut_power, &Faults::outage, &Faults::fill_disk, &Faults::corrupt_disk})
+    kinds_.push_back(*std::ranges::find(all, strike, &Kind::strike));
 }
 
 void Faults::strike() {
@@ -69,7 +72,7 @@ void Faults::restore(Host& host, size_t backup, bool whole_machine) {
   host.cut_power();
   world_.timeline.trace("{}: gets backup {} as its {}", host.name(), backup, whole_machine ? "machine" : "disk");
   host.disk = backups_.at(host.id)[backup].disk;
-  put_back(host.folder, backups_.at(host.id)[backup].files);
+  host.replace_files(backups_.at(host.id)[backup].files);
   if (!whole_machine) return;
   host.notes = backups_.at(host.id)[backup].notes;
   world_.timeline.count("fault", "(fault) a whole machine restored");
@@ -141,6 +144,11 @@ void Faults::give_empty_disks(const Group& group) {
 void Faults::fill_all_disks_to(double share) {
   referee_.storage().note_full_disks();
   for (Host* host : wanted()) fill_to(host->disk, share);
+}
+
+void Faults::rot_a_file(Host& host) {
+  world_.timeline.trace("{}: {} rots", host.name(), host.file_faults->rot(chance_).string());
+  world_.timeline.count("fault", "(fault) a file outside the store rots");
 }
 
 void Faults::isolate(Host& host) {
@@ -412,6 +420,7 @@ bool Faults::corrupt_disk() {
   for (uint64_t files = chance_.between(1, 4); files > 0; --files) {
     const auto file = chance_.happens(0.7) ? host.disk.corrupt(chance_.bits()) : host.disk.lose_file(chance_.bits());
     world_.timeline.trace("{}: {} is damaged", host.name(), file.value_or("nothing"));
+    if (host.file_faults) rot_a_file(host);
   }
   // Only a restart reads the journal again.
   due_for_restart_.insert(host.id);

@@ -26,6 +26,8 @@ class Faults {
   // Does nothing, and returns false, if that is more damage than the promises cover.
   bool empty_disks_if_covered(const std::vector<Host*>& group);
   void fill_all_disks_to(double share);
+  // One of its snapshots, digests or series. The scenario must have `file_faults`.
+  void rot_a_file(Host& host);
   void isolate(Host& host);
   // Backs up every machine, and returns the number of that backup.
   size_t back_up();

@@ -17,7 +17,7 @@ TemporaryFolder::TemporaryFolder() {
   std::string name = parent / "driftwell-sim-XXXXXX";
   const bool is_made = ::mkdtemp(name.data()) != nullptr;
   DW_CHECK(is_made);
-  path_ = name;
+  path_ = fs::canonical(name);
 }
 
 TemporaryFolder::~TemporaryFolder() {

@@ -1,5 +1,5 @@
 // The servers' files outside their stores: snapshots, digests and series. The product writes them through the operating
-// system, so they are real files. A power cut loses none of their writes, and they never lack room.
+// system, so they are real files. Only file_faults.h makes them lose writes, rot or lack room.
 #pragma once
 
 #include <filesystem>

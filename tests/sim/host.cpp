@@ -36,6 +36,7 @@ Bytes sign_as_server(const pb::Server& server, ByteView text) {
 World::World(uint64_t seed, const Options& options)
     : timeline(seed, options.log), scenario(timeline.chance, options), fabric(timeline, scenario.between_labs) {
   caps = options.small_caps ? kSmallCaps : Caps();
+  signatures.are_invitations_plain = scenario.plain_invitations;
   if (scenario.files) folders.emplace();
   // Half of the runs count as large, so that `latest` lags, and in half of them the caches hold nothing.
   if (seed / 4 % 2 == 0) query_options.small_run_particles_per_server = 0;
@@ -107,6 +108,7 @@ Host::Host(World& world, const pb::Server& description)
       world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
   notes.seeds = invited_seeds();
+  if (world.scenario.file_faults) file_faults = std::make_unique<FileFaults>(folder);
 }
 
 net::OverlayOptions Host::overlay_options() {
@@ -259,13 +261,19 @@ void Host::cut_power() {
   world_.fabric.set_refusing(id, false);
   if (fuse_lit_) set_disk_health(MemoryDisk::Health::good);
   disk.power_cut(world_.timeline.chance.bits());
+  if (file_faults) file_faults->cut_power(world_.timeline.chance);
+}
+
+void Host::replace_files(const FolderContents& files) {
+  put_back(folder, files);
+  if (file_faults) file_faults->take_all_as_durable();
 }
 
 void Host::empty_disk() {
   cut_power();
   world_.timeline.trace("{}: gets an empty disk", name());
   disk = MemoryDisk();
-  put_back(folder, {});
+  replace_files({});
 }
 
 void Host::cut_power_after(uint64_t operations) {
@@ -288,6 +296,7 @@ void Host::check_fuse() {
 void Host::set_disk_health(MemoryDisk::Health health) {
   fuse_lit_ = false;
   disk.set_health(health);
+  if (file_faults) file_faults->is_full = health != MemoryDisk::Health::good;
 }
 
 void Host::pause() {

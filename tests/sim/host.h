@@ -10,6 +10,7 @@
 #include "env/memory_disk.h"
 #include "query/engine/engine.h"
 #include "query/service.h"
+#include "tests/sim/file_faults.h"
 #include "tests/sim/folders.h"
 #include "tests/sim/scenario.h"
 #include "tests/sim/stand_in_signatures.h"
@@ -80,6 +81,8 @@ class Host {
   void cut_power();
   // Cuts the power too.
   void empty_disk();
+  // It must be down.
+  void replace_files(const FolderContents& files);
   // Cuts the power in the middle of some job, once the disk has done this many more operations.
   void cut_power_after(uint64_t operations);
   void pause();
@@ -103,7 +106,8 @@ class Host {
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
-  const std::filesystem::path folder;  // The rest of its disk. It is empty unless the scenario has files.
+  const std::filesystem::path folder;       // The rest of its disk. It is empty unless the scenario has files.
+  std::unique_ptr<FileFaults> file_faults;  // Null unless the scenario has them.
   Notes notes;
   std::unique_ptr<Core> core;  // May be null. Set it before the host starts.
   bool wanted = false;         // Its owner starts it again whenever it stops.

@@ -43,10 +43,12 @@ int main(int argc, char** argv) {
   add_to_storms("--saved-seeds", options.saved_seeds, "Servers save their seeds as real ones do, and guests visit");
   add_to_storms("--retries", options.retries, "The operator misses replies, and repeats its orders");
   add_to_storms("--files", options.files, "The servers keep snapshots, digests and series");
+  add_to_storms("--file-faults", options.file_faults, "Those files rot, lack room and lose writes in a power cut");
   add_to_storms("--small-caps", options.small_caps, "Lower the limits on counts, so that a storm reaches them");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
   options.files |= options.small_caps;  // Only those have the digests of commits that were thinned out.
+  options.files |= options.file_faults;
   options.calm |= options.drill;
   options.report = seed.has_value();
   if (options.drill) {

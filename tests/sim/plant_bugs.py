@@ -246,6 +246,11 @@ BUGS = {
         ("cluster/catalog/member_notes.cpp", "has_vote(member) && ", ""),
         ("cluster/catalog/member_notes.cpp", "std::ranges::any_of(members_, has_vanished)", "false"),
     ],
+    "snapshots-not-scrubbed": [("query/answers/snapshot_folder.cpp", "run_serially([&] { scrub_file(run, path); });", "")],
+    "damaged-digests-believed": [
+        ("query/digests/digest_file.cpp", "== check_of(run_, first + i, entries[i].digest)", "!= 0"),
+    ],
+    "a-lab-may-have-half": [("cluster/catalog/lab_votes.cpp", "2 * votes.at(lab) < total", "2 * votes.at(lab) <= total")],
     "series-replays-nothing": [("query/series/frame_walk.cpp", "!replay_ && !others.empty()", "false")],
     "series-fails-for-a-passing-error": [
         ("query/series/frame_walk.cpp", "error.status == 400 || error.status == 409 || error.status == 413", "true"),
@@ -298,6 +303,9 @@ FLAGS = {
     "repair-reserves-no-room": "--staged loss-among-crowded-disks --servers 3 --particles 1000",
     "cold-starts-without-a-bound": "--small-caps",
     "guests-saved-as-seeds": "--saved-seeds",
+    "snapshots-not-scrubbed": "--file-faults",
+    "damaged-digests-believed": "--file-faults",
+    "a-lab-may-have-half": "--staged plain-invitations",
     "series-replays-nothing": "--files",
     "series-fails-for-a-passing-error": "--files",
 }

@@ -49,7 +49,10 @@ Job choose_job(Chance& chance, const Options& options) {
 }  // namespace
 
 Scenario::Scenario(Chance& chance, const Options& options)
-    : saved_seeds(options.saved_seeds), retries(options.retries), files(options.files) {
+    : saved_seeds(options.saved_seeds),
+      retries(options.retries),
+      files(options.files),
+      file_faults(options.file_faults) {
   choose_servers(chance, options);
   job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);

@@ -22,6 +22,7 @@ struct Options {
   bool saved_seeds = false;  // Servers choose and save their seeds as real ones do, and guests come and go.
   bool retries = false;      // The operator misses replies, and makes several attempts at each order.
   bool files = false;        // The servers keep snapshots, digests and series.
+  bool file_faults = false;  // Those files rot, lack room, and lose writes in a power cut.
   bool small_caps = false;   // The limits of cluster/consensus/caps.h are so low that a storm reaches them.
   bool report = false;       // Print a drill's figures.
   bool log = false;          // Print faults, events and the servers' logs,
@@ -79,6 +80,8 @@ struct Scenario {
   bool saved_seeds = false;  // These are as in the Options.
   bool retries = false;
   bool files = false;
+  bool file_faults = false;
+  bool plain_invitations = false;  // They state no number of servers, so no lab may get half of the votes.
 
  private:
   void choose_servers(Chance& chance, const Options& options);

@@ -275,6 +275,11 @@ class Simulation {
       const std::string unread = series.outstanding();
       return unread.empty() ? lacking() : unread;
     });
+    if (options_.file_faults) {
+      Host& host = *timeline().chance.among(members());
+      for (int files = 0; files < 3; ++files) faults_.rot_a_file(host);
+      await("mend the files that have rotted on a running server", 1s, lacking);
+    }
     const uint64_t shown = referee_.shown();
     Host& leaver = *timeline().chance.among(members());
     operator_.remove(leaver);

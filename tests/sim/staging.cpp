@@ -29,6 +29,7 @@ class Stage : Actors {
   void outnumber_the_members() { sim::outnumber_the_members(*this); }
   void restart_in_turn() { sim::restart_in_turn(*this); }
   void crash_during_a_wave_of_joins() { sim::crash_during_a_wave_of_joins(*this); }
+  void join_with_plain_invitations() { sim::join_with_plain_invitations(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
   void lag_a_lab_under_a_side_run() { sim::lag_a_lab_under_a_side_run(*this); }
@@ -1752,6 +1753,14 @@ const std::map<std::string, Situation>& situations() {
         [](Scenario& scenario) {
           set_up_labs(scenario, 5, 0);
           scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));  // For a flat relay tree.
+        }}},
+      {"plain-invitations",
+       {&Stage::join_with_plain_invitations,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 3, 8);
+          scenario.plain_invitations = true;
+          for (size_t i = 4; i < scenario.servers.size(); ++i)
+            scenario.servers[i].set_lab(fmt::format("lab{}", i < 6 ? i - 3 : 0));
         }}},
       {"wave-of-joins",
        {&Stage::crash_during_a_wave_of_joins, [](Scenario& scenario) { set_up_labs(scenario, 3, 3); }}},

@@ -121,7 +121,8 @@ uint32_t StandInSignatures::read_enrolment(const pb::Server& server, const pb::E
   if (lab_certificate != server.lab() || enrolment.signature() != seal(enrolment.signed_at(), text_of(server))) {
     throw DataError("its lab has not signed for {:?}", server.name());
   }
-  return UINT32_MAX - 1;  // The operator has stated a number, so any lab may have half of the votes.
+  // If the operator has stated a number, any lab may have half of the votes.
+  return are_invitations_plain ? UINT32_MAX : UINT32_MAX - 1;
 }
 
 pb::Enrolment StandInSignatures::sign_enrolment(const pb::Server& self, int64_t last_removal) {

@@ -39,6 +39,8 @@ class StandInSignatures final : public Signatures {
   // Tells every server of a token with this name, unless there is one. Returns the name.
   std::string token_for(const std::string& name);
 
+  bool are_invitations_plain = false;
+
  private:
   std::map<std::string, pb::Command::Note> tokens_;
 };
