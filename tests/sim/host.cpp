@@ -260,6 +260,7 @@ void Host::cut_power() {
   process_.reset();
   world_.fabric.set_refusing(id, false);
   if (fuse_lit_) set_disk_health(MemoryDisk::Health::good);
+  has_lost_power = true;
   disk.power_cut(world_.timeline.chance.bits());
   if (file_faults) file_faults->cut_power(world_.timeline.chance);
 }

@@ -109,9 +109,10 @@ class Host {
   const std::filesystem::path folder;       // The rest of its disk. It is empty unless the scenario has files.
   std::unique_ptr<FileFaults> file_faults;  // Null unless the scenario has them.
   Notes notes;
-  std::unique_ptr<Core> core;  // May be null. Set it before the host starts.
-  bool wanted = false;         // Its owner starts it again whenever it stops.
-  bool removed = false;        // It is no longer a member, so its disk counts for nothing.
+  std::unique_ptr<Core> core;   // May be null. Set it before the host starts.
+  bool wanted = false;          // Its owner starts it again whenever it stops.
+  bool has_lost_power = false;  // At any time.
+  bool removed = false;         // It is no longer a member, so its disk counts for nothing.
 
  private:
   struct Process {

@@ -63,7 +63,8 @@ Referee::Referee(World& world, const Options& options)
                                   (event != "helper's kicks refuted" || hedged_walks_compute_wrongly())),
             "{} reports '{}' although all compute rightly", host.name(), event);
     require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
-    if (event == "journal damaged" && !has_stored_journal_.contains(host.id)) without_journal_.insert(host.id);
+    if (event != "journal damaged" || has_stored_journal_.contains(host.id)) return;
+    if (host.has_lost_power || !has_ever_caught_up_.contains(host.id)) without_journal_.insert(host.id);
   };
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
 }
@@ -149,6 +150,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   }
   seen.ends = std::move(ends);
   seen.caught_up = true;
+  has_ever_caught_up_.insert(host.id);
   if (!seen.caught_up_at) seen.caught_up_at = shown();
   if (shown() > *seen.caught_up_at + kStepsInFlight) {
     has_stored_journal_.insert(host.id);

@@ -93,7 +93,8 @@ class Referee {
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
   // A newcomer that loses power before it has first stored a whole journal comes back as if its disk were empty.
-  HostSet has_stored_journal_, without_journal_;
+  // So does one that ends in any way before it has first caught up.
+  HostSet has_ever_caught_up_, has_stored_journal_, without_journal_;
   std::vector<const Host*> leaving_;
   std::weak_ptr<void> vouching_;
   uint64_t last_epoch_ = 0;
