@@ -27,6 +27,12 @@ pb::Frame plain_probe() {
   return frame;
 }
 
+// Other probes try out a link or a detour, so they say nothing about the route that their sender uses.
+bool takes_usual_route(const pb::Frame& frame) {
+  const bool is_forwarded = frame.origin() != 0 || frame.destination() != 0;
+  return frame.has_probe() ? is_forwarded && frame.stamp() != 0 : !frame.has_probe_reply();
+}
+
 }  // namespace
 
 Overlay::Overlay(Clock& clock, Network& network, OverlayOptions options)
@@ -176,9 +182,10 @@ void Overlay::receive(ServerId hop, Lane lane, const Packet& packet) {
 
   const ServerId origin = frame.origin() != 0 ? frame.origin() : hop;
   const bool is_for_this_server = frame.destination() == 0;
-  // Probes try out routes, so they say nothing about the route that their sender uses.
-  if (!frame.has_probe() && !frame.has_probe_reply()) {
-    return_routes_[origin] = {hop, now + kLearnedRouteLasts, is_for_this_server && frame.detour()};
+  if (takes_usual_route(frame)) {
+    // The second forwarder of a detour must send the answers back the same way too.
+    const bool is_detour = frame.detour() && (is_for_this_server || hop != origin);
+    return_routes_[origin] = {hop, now + kLearnedRouteLasts, is_detour};
   }
   is_for_this_server ? deliver(hop, lane, frame, packet.body) : forward(hop, lane, std::move(frame), packet.body);
 }
@@ -186,7 +193,9 @@ void Overlay::receive(ServerId hop, Lane lane, const Packet& packet) {
 void Overlay::forward(ServerId hop, Lane lane, pb::Frame frame, SharedBytes body) {
   const ServerId to = frame.destination();
   const bool is_first_forwarder = frame.origin() == 0;
-  const ServerId next = is_first_forwarder ? route(to, hop) : to;
+  // The reply to a probe that tries out a detour names the way back. This server's own may be dead, or need a new link.
+  const bool retraces = links_.contains(frame.first_forwarder());
+  const ServerId next = !is_first_forwarder ? to : retraces ? frame.first_forwarder() : route(to, hop);
   // A detour should need no new link, so a probe that tries one out goes over none.
   if (frame.probe().first_hop() != 0 && !is_connected(next)) return;
   frame.set_first_forwarder(is_first_forwarder ? 0 : hop);
@@ -211,9 +220,14 @@ void Overlay::deliver(ServerId hop, Lane lane, const pb::Frame& frame, SharedByt
     if (detours_.erase(from) > 0) event("detour ended");
   }
 
-  if (frame.has_probe()) {
+  if (frame.has_probe() && takes_usual_route(frame)) {
+    // The answer goes as all others do, or neither end would seem silent while those are lost. It has only stamps,
+    // since a reply that came directly would be taken to prove that link both ways.
+    send(from, Lane::control, {});
+  } else if (frame.has_probe()) {
     pb::Frame reply;
     *reply.mutable_probe_reply() = frame.probe();
+    reply.set_first_forwarder(frame.first_forwarder());
     if (frame.stamp() != 0) health_.stamp(from, reply);
     transmit(hop, from, Lane::control, std::move(reply));
   } else if (frame.has_probe_reply()) {
@@ -328,6 +342,8 @@ ServerId Overlay::usual_hop(ServerId to, ServerId forwarded_from) const {
   if (const ServerId other = first_in(target_group, to + own->place, suits)) return other;
   if (forwarded_from == 0) {
     if (is_closed(gateway) && detours_.contains(gateway)) return detours_.at(gateway).hop;
+    // The rest of its own group may have lost their links too.
+    if (back && suits(back->hop)) return back->hop;
     if (const ServerId peer = first_in(topology_.groups()[own->group], to + own->place, suits)) return peer;
   }
   if (back) return back->hop;
@@ -375,6 +391,13 @@ void Overlay::probe(ServerId server) {
   ServerId forwarder = first_in(candidates, random_() % (candidates.size() + 1), suits);
   if (forwarder == 0) forwarder = first_in(group_and_gateways_, random_() % (group_and_gateways_.size() + 1), suits);
   if (forwarder != 0) try_route(server, forwarder);
+
+  // If all links between two labs are dead, only a third can help, and in a large pool few links lead there.
+  const auto is_in_a_third_lab = [&](ServerId other) {
+    return suits(other) && !topology_.same_lab(other, self()) && !topology_.same_lab(other, server);
+  };
+  if (topology_.size() <= kMaxSingleGroup || is_in_a_third_lab(forwarder)) return;
+  if (const ServerId third = first_in(group_and_gateways_, draw / 3, is_in_a_third_lab)) try_route(server, third);
 }
 
 // The probe has no stamp. Otherwise the peer's other packets would echo it, and the broken route would seem sound.

@@ -178,6 +178,20 @@ TEST(Overlay, ALinkThatFailsInEitherDirectionIsGoneAroundUntilItWorksAgain) {
   }
 }
 
+TEST(Overlay, AProbeIsNotAnsweredByAWayThatOtherAnswersDoNotTake) {
+  TestPool pool(labs(20, 10));
+  pool.run(10s);
+  pool.cut(155, pool[155].overlay.next_hop(1));
+  bool is_answered = false;
+  pool[155].overlay.on_frame(pb::Frame::kDatagram, [&](const Arrival&) { send_datagram(pool, 155, 1); });
+  pool[1].overlay.on_frame(pb::Frame::kDatagram, [&](const Arrival&) { is_answered = true; });
+  for (int question = 0; question < 4; ++question) {
+    send_datagram(pool, 1, 155, share("x"), {.awaits_answer = true});
+    pool.run(250ms);
+  }
+  EXPECT_TRUE(is_answered);
+}
+
 TEST(Overlay, ADeadGatewayIsGoneAround) {
   TestPool pool(labs(20, 10));
   pool.run(10s);
@@ -188,6 +202,25 @@ TEST(Overlay, ADeadGatewayIsGoneAround) {
   EXPECT_FALSE(pool[1].overlay.health().is_suspect(155));
   EXPECT_TRUE(pool[1].overlay.health().is_suspect(gateway));
   EXPECT_NE(pool[1].overlay.next_hop(156), gateway);
+}
+
+TEST(Overlay, AServerThatIsLeftOutIsNotDialledByThoseWhoPassOnItsProbes) {
+  TestPool pool(labs(20, 10));
+  pool.run(10s);
+  std::erase(pool.active, 1);
+  pool.announce();
+  std::set<ServerId> last_forwarders;
+  pool.filter = [&](ServerId from, ServerId to, const pb::Frame& frame, const SharedBytes&) {
+    if (to == 1 && frame.origin() != 0) last_forwarders.insert(from);
+    return true;
+  };
+  pb::Frame probe;
+  probe.mutable_probe();
+  for (const ServerId to : pool.active) pool[1].overlay.send(to, Lane::control, probe, nullptr, {.first_hop = 2});
+  const Instant asked = pool.now();
+  pool.run(10ms);
+  for (const ServerId to : pool.active) EXPECT_GT(pool[1].overlay.health().last_answer(to), asked);
+  EXPECT_EQ(last_forwarders, std::set<ServerId>{2});
 }
 
 TEST(Overlay, ANewcomerIsAnsweredByTheWayThatItCame) {

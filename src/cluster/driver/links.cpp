@@ -13,6 +13,7 @@ Links::Links(Context& context, Epoch epoch, Handler handler, Grace grace)
       grace_(std::move(grace)),
       channel_(context.net.overlay, epoch.value, std::bind_front(&Links::deliver, this)) {
   context_.net.overlay.take_usage();
+  known_as_broken_ = context_.net.overlay.broken_links(health::kUnwatchedSilence * context_.suspicion_timeout);
 }
 
 void Links::send(std::span<const ServerId> to, Lane lane, const pb::Message& message, SharedBytes payload) {
@@ -78,7 +79,7 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   const net::Topology& topology = overlay.topology();
   for (const ServerId peer : overlay.broken_links(health::kUnwatchedSilence * timeout)) {
     const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
-    if (!same_group || topology.groups().size() == 1) continue;
+    if (!same_group || topology.groups().size() == 1 || std::ranges::count(known_as_broken_, peer) > 0) continue;
     if (std::ranges::count(overlay.broken_links(health::kUnwatchedSilence * timeout + grace_(peer, {})), peer) > 0)
       add_silent(peer, false);
   }

@@ -51,6 +51,8 @@ class Links {
   Grace grace_;
   net::Channel channel_;
   std::set<ServerId> gone_;
+  // These links were dead before the epoch opened, and the leader has taken both ends all the same.
+  std::vector<ServerId> known_as_broken_;
   Traffic traffic_;
 };
 

@@ -63,8 +63,7 @@ size_t Day::play() {
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
   if (options_.pause_s > 0) timeline_.after(times(options_.pause_at_s, 1s), [this] { pause_once(); });
-  if (options_.dead_links_at_s > 0)
-    timeline_.after(times(options_.dead_links_at_s, 1s), [this] { cut_links_to_backups(); });
+  if (options_.dead_links_at_s > 0) timeline_.after(times(options_.dead_links_at_s, 1s), [this] { cut_links(); });
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
   uncaused += pass("In a calm pool", options_.calm_s, mean_speed);
   if (!options_.slow_from_start) mean_speed = mix_speeds();
@@ -178,22 +177,47 @@ Host& Day::full_speed_follower() {
   return *host;
 }
 
-void Day::cut_links_to_backups() {
-  const Host& host = full_speed_follower();
-  const std::shared_ptr<const Plan> plan = host.view()->plan;
-  std::set<ServerId> backups;
-  for (const SlicePlan& slice : plan->slices) {
-    if (slice.owner == host.id) backups.insert(slice.backups.begin(), slice.backups.end());
+Fabric::Cut Day::choose_dead_links() {
+  Fabric::Cut cut;
+  if (options_.dead_links == DeadLinks::backups) {
+    const Host& host = full_speed_follower();
+    const std::shared_ptr<const Plan> plan = host.view()->plan;
+    cut.from = {host.id};
+    for (const SlicePlan& slice : plan->slices) {
+      if (slice.owner == host.id) cut.to.insert(slice.backups.begin(), slice.backups.end());
+    }
+    return cut;
   }
-  fmt::print("{:8.1f} * {} loses its links to {} servers\n", seconds(now()), host.name(), backups.size());
+  for (size_t i = 0; i < world_.hosts.size(); ++i) {
+    const Host& host = world_.hosts[i];
+    if (options_.dead_links == DeadLinks::scattered) {
+      if (i % 4 >= 2) (i % 4 == 2 ? cut.from : cut.to).insert(host.id);
+    } else if (host.server.lab() == "lab1") {
+      cut.from.insert(host.id);
+    } else if (host.server.lab() == "lab2" || options_.dead_links == DeadLinks::fading_lab) {
+      cut.to.insert(host.id);
+    }
+  }
+  return cut;
+}
+
+void Day::cut_links() {
+  const Fabric::Cut cut = choose_dead_links();
+  fmt::print("{:8.1f} * {} servers lose their links to {}\n", seconds(now()), cut.from.size(), cut.to.size());
   timetable_.fault();
-  world_.fabric.cut({{host.id}, backups});
-  world_.fabric.cut({backups, {host.id}});
+  for (const ServerId server : cut.to) {
+    const auto cut_off = [this, from = cut.from, server] {
+      world_.fabric.cut({from, {server}});
+      world_.fabric.cut({{server}, from});
+    };
+    options_.dead_links == DeadLinks::fading_lab ? timeline_.after(plan_.between(0s, 4s), cut_off) : cut_off();
+  }
 }
 
 void Day::pause_once() {
   Host* host = &full_speed_follower();
   fmt::print("{:8.1f} * {} is paused for {} s\n", seconds(now()), host->name(), options_.pause_s);
+  timetable_.fault_without_excuse();
   host->pause();
   timeline_.after(times(options_.pause_s, 1s), [host] { host->resume(); });
 }

@@ -9,6 +9,13 @@
 
 namespace driftwell::sim {
 
+enum class DeadLinks {
+  backups,     // Between one server and its backups.
+  scattered,   // Between two quarters of the pool, each with servers of all labs.
+  two_labs,    // All between those two.
+  fading_lab,  // All that leave one lab. The cut reaches the other servers over 4 s.
+};
+
 struct DayOptions {
   uint64_t seed = 1;
   size_t servers = 270;
@@ -24,6 +31,7 @@ struct DayOptions {
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;
   double dead_links_at_s = 0;  // From the submission. A server then loses its links to those that back up its slices.
+  DeadLinks dead_links = DeadLinks::backups;
 };
 
 class Day {
@@ -33,6 +41,7 @@ class Day {
   // Prints its figures, and returns how many epochs no fault caused. Throws Violation.
   size_t play();
   double longest_gap_s() const { return timetable_.longest_gap_s(); }
+  double delay_by_faults_s() const { return timetable_.delay_by_faults_s(); }
   Instant now() const { return world_.timeline.now(); }
 
  private:
@@ -52,7 +61,8 @@ class Day {
   void strike();
   Host& full_speed_follower();
   void pause_once();
-  void cut_links_to_backups();
+  Fabric::Cut choose_dead_links();
+  void cut_links();
   size_t pass(const std::string& name, int span_s, double mean_speed);
 
   const DayOptions options_;

@@ -37,7 +37,7 @@ int main(int argc, char** argv) {
   CLI::App app("Plays the working day on a simulated pool, with a model of what each step costs.");
   DayOptions options;
   std::optional<size_t> most_false_epochs;
-  std::optional<double> longest_gap_s;
+  std::optional<double> longest_gap_s, longest_delay_s;
   bool log = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed);
@@ -56,8 +56,14 @@ int main(int argc, char** argv) {
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
   app.add_option("--pause", options.pause_s, "Pause one server for so many seconds, which excuses no epoch");
   app.add_option("--pause-at", options.pause_at_s, "Seconds from the submission until that pause");
-  app.add_option("--dead-links-at", options.dead_links_at_s,
-                 "Seconds from the submission until one server loses its links to its backups");
+  app.add_option("--dead-links-at", options.dead_links_at_s, "Seconds from the submission until some links die");
+  const std::map<std::string, DeadLinks> kinds{{"backups", DeadLinks::backups},
+                                               {"scattered", DeadLinks::scattered},
+                                               {"two-labs", DeadLinks::two_labs},
+                                               {"fading-lab", DeadLinks::fading_lab}};
+  app.add_option("--dead-links", options.dead_links, "Which links those are")
+      ->transform(CLI::CheckedTransformer(kinds));
+  app.add_option("--longest-delay", longest_delay_s, "Fail if a gap after a fault passes two steps by more seconds");
   app.add_option("--longest-gap", longest_gap_s, "Fail if no step is committed for more seconds than this");
   CLI11_PARSE(app, argc, argv);
 
@@ -72,6 +78,10 @@ int main(int argc, char** argv) {
     require(false_epochs <= most_false_epochs.value_or(false_epochs), "no fault caused {} epochs", false_epochs);
     const double gap_s = day.longest_gap_s();
     require(gap_s <= longest_gap_s.value_or(gap_s), "no step was committed for {:.1f} s", gap_s);
+    if (longest_delay_s) {
+      const double delay_s = day.delay_by_faults_s();
+      require(delay_s <= *longest_delay_s, "no step was committed for two steps and {:.1f} s", delay_s);
+    }
   } catch (const Violation& violation) {
     fmt::print("At {:.3f} s, {}\n", driftwell::seconds(day.now()), violation.what);
     status = 1;

@@ -45,6 +45,18 @@ void Timetable::shown(Step end) {
   while (commits_.size() < end.value) commits_.push_back(timeline_.now());
 }
 
+double Timetable::delay_by_faults_s() const {
+  constexpr int kSteps = 5;
+  require(!faults_.empty(), "there was no fault");
+  auto commit = std::ranges::lower_bound(commits_, faults_.front());
+  require(commit - commits_.begin() > kSteps, "the fault came before the run had a pace");
+  Instant last = commit[-1];
+  const Duration step = (last - commit[-1 - kSteps]) / kSteps;
+  Duration longest{};
+  for (; commit != commits_.end(); ++commit) longest = std::max(longest, *commit - std::exchange(last, *commit));
+  return seconds(std::max(longest, timeline_.now() - last) - 2 * step);
+}
+
 double Timetable::longest_gap_s() const {
   Instant last = epochs_.empty() ? Instant{} : epochs_.begin()->second.opened;
   Duration longest{};

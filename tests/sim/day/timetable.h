@@ -24,9 +24,15 @@ class Timetable {
   void shown(Step end);
   Step end() const { return {commits_.size()}; }
   // A fault begins or ends. It excuses one epoch that opens soon.
-  void fault() { excuses_.push_back(timeline_.now()); }
+  void fault() {
+    fault_without_excuse();
+    excuses_.push_back(timeline_.now());
+  }
+  void fault_without_excuse() { faults_.push_back(timeline_.now()); }
   // From the first plan on, and with the time since the last commit.
   double longest_gap_s() const;
+  // The longest gap since the first fault, less two steps at the pace of the five before that.
+  double delay_by_faults_s() const;
 
   // Prints the figures of the time since `from`, and returns how many of its epochs no fault caused.
   size_t summarize(const std::string& name, Instant from, double ideal_step_s) const;
@@ -50,6 +56,7 @@ class Timetable {
   std::map<Epoch, EpochRecord> epochs_;
   std::multimap<Step, Instant> ends_;  // A step that was computed twice has two.
   std::vector<Instant> commits_;
+  std::vector<Instant> faults_;
   std::vector<Instant> excuses_;
   size_t newest_owners_ = 0;
 };
