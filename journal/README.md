@@ -257,5 +257,5 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
-- [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
+- [A server has too many peers when hundreds enrol under a small run (open)](bug-too-many-peers-in-a-mass-enrolment.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

@@ -37,6 +37,10 @@ We ran 14 pools at once on two cores of an overloaded machine, where servers sto
 We ran seven pools with that change beside seven without it, four times, on a few cores of an overloaded machine. Each kind had a false silence in 4 pools of 28, so we took it back.
 Six of those eight failed in the run's first three seconds. The witnesses' own links are then full too, so they may have confirmed the silence wrongly, but we did not establish that. The first two causes remain.
 
+**A fourth look.** We logged the kernel's state of every link again, to design an exact allowance for the first two causes. Ten pools that started together on four cores had false silences in five, and in six the next time.
+But in all six logs the link had under 400 bytes outstanding in the samples that we read, and a server's network thread had missed its ticks for 0.4 s or more as the run began. That is the fourth cause, and the crowded trials above may have measured the same.
+When the pools started 6 s apart on those cores, none of 24 had a false silence. So we had no case of the first two causes by which to judge a change, and made none. A connection of their own for probes remains to be tried.
+
 **The tests.** `tests/known_issues/test_saturated_uplinks.py`, which is unchanged and again expected to fail, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
 By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.
 

@@ -12,9 +12,12 @@ One worker's fault should cost at most two steps and 2 s, and that of the leader
 | A worker hangs in a pool of 600 | Up to 0.5 s over the bound, in six seeds of ten | The suspicion timeout alone was 2.25 s, because sound machines fall silent for a second more often the more there are | Fixed. The timeout stops at 1.65 s, since a false alarm costs less than it did. It still grows if false alarms are frequent. This has not run on 600 machines |
 | The links inside a lab of eight are all dead | 29 s | The leader's own lab was blamed only for links to other labs. So its servers were left out one by one, with an epoch each | Fixed. The leader now blames its lab, and hands over. 15 of 16 seeds met the bound. In the other, no server could reach any other, so there was no majority |
 
-On real machines a lab whose links failed one by one also passed the bound ([the measurements](../bench/records/earlier/fault-campaigns.md#gaps-between-commits)). This case is open, and no test shows it.
+On real machines a lab whose links failed one by one also passed the bound ([the measurements](../bench/records/earlier/fault-campaigns.md#gaps-between-commits)). This case is open.
 The situations `fading-lab` and `fading-leaders-lab` stage that cut, which reaches the machines over 4 s, and they met the bound in all 16 seeds on 40 servers.
 On 600 machines with steps of 3 s, a cut lab cost a gap of 6.6 s and a lossy one 9.6 s, which are within the bound too. But the misses came with steps of 0.2 s, and nobody has repeated that on real machines.
+The simulated day shows it in one of the six seeds that kept a majority, with two steps and 5.5 s (`tests/known_issues/test_gaps_in_a_simulated_day.py`). There the leader's own lab fades, and it has a third of the pool.
+Of that gap, 3.5 s pass until the lab is blamed, 1.6 s until another server leads, and 4.2 s until the rest have taken over its slices and made a step.
+Every seed needed only one new epoch, so leaving a lab out at its second suspicion would gain nothing. [Better detours](bugs/dead-links-between-labs-stopped-the-run.md) did not end the miss.
 
 **A hang at the start of a large run is fixed.** Sound servers go unheard for seconds while all send their first copies, so we had made everyone wait up to 15 s, for 20 steps.
 Now the waiting server asks eight witnesses, chosen first among those that exchange slices with the silent one. It goes on waiting only if one of them has had an answer or is still computing, or if under half of them reply.
@@ -32,7 +35,7 @@ A trace of that opening shows that one backup at half speed loads for 1.74 s, an
 The simulated run has so few particles that its first cuts are rough. Those of a real run should differ by a few per cent, so part of the miss may belong to the model. That has not been confirmed, and the test is unchanged.
 
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
-Dead links between servers that others can still hear are waited for as before, for up to 15 s in those first steps.
+Dead links between servers that others can still hear [are gone around](bugs/dead-links-between-labs-stopped-the-run.md).
 `driftwell_day --dead-links-at 8` tries to show that, by cutting a server off from its eight backups. With seed 1 no epoch ends and the longest gap is 4.1 s, which `simulator_dead_links_early_in_a_large_run` now requires to stay within the bound. Seeds 2 to 4 had 4.0 to 4.3 s.
 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step [is found as quickly as any other](bugs/spin-before-the-first-commit.md).
@@ -40,4 +43,5 @@ In a new run's first three steps no usual pace is known, so a spin looks like a 
 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
 
-**One worker's fault on real machines.** On 80 machines with a mean step of 3 s, a power loss cost 10.9 s and a kill 9.9 s, where about 8 s are promised. [The costs of a recovery](what-faults-cost.md) and one step add up to more than that bound, so it needs a takeover within the step, which was not built. No test shows it.
+**One worker's fault on real machines.** On 80 machines with a mean step of 3 s, a power loss cost 10.9 s and a kill 9.9 s, where about 8 s are promised. [The costs of a recovery](what-faults-cost.md) and one step add up to more than that bound, so it needs a takeover within the step, which was not built.
+In the simulated day on 80 servers a silent worker cost two steps and 1.6 to 2.1 s in four seeds. `tests/known_issues/test_gaps_in_a_simulated_day.py` has the worst.

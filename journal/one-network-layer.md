@@ -37,5 +37,5 @@ reports of a step still go up the plan's relay tree on the channel, because they
   lost now probes its own route back.
 - Among 600 simulated servers, one had 133 peers after its lab was cut off twice, where the limit is 128. The links that
   elections open now count toward the same budget as all others. That was not enough. In two more drills of 600, of the three
-  faults of the leader's lab, one passed, and in the other a server had 131, 138 and 193 peers. The cause is not known. Two
+  faults of the leader's lab, one passed, and in the other a server had 131, 138 and 193 peers. [The cause](bugs/too-many-peers-after-a-labs-failure.md) was found later. Two
   paths still open links outside the budget: a packet's second forwarder, and a packet for a server that is not working.

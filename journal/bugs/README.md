@@ -355,6 +355,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
+- [Many dead links between live servers stopped a large pool](dead-links-between-labs-stopped-the-run.md)
 - [A disk that had hung before was waited for eight times as long](disk-hangs-again.md)
 - [A failed audit could be forgotten](dispute-is-dropped.md)
 - [A disk whose reads hung stopped the pool without end](hung-reads.md)
@@ -374,6 +375,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A sound lab was left out for another lab's slow uplink](sound-lab-is-blamed.md)
 - [Where all links were slow, the leader threw out sound servers in turn](sound-servers-relieved-in-turn.md)
 - [A large galaxy with a spinning or anisotropic halo drifted](spinning-haloes-drifted.md)
+- [A server had too many peers when the leader's lab failed in a pool of 600](too-many-peers-after-a-labs-failure.md)
 
 ## Queries
 
