@@ -10,6 +10,6 @@ It had been left out, and had probed through two forwarders. A probe left no ret
 
 **Fix.** A forwarded probe now leaves a return route like any packet. If it only tries out a detour, its reply names the way by which it came.
 
-**Test.** `AServerThatIsLeftOutIsNotDialledByThoseWhoPassOnItsProbes`. DRILL
+**Test.** `AServerThatIsLeftOutIsNotDialledByThoseWhoPassOnItsProbes`. That drill now passes with 106 peers. The two other faults of the leader's lab passed with 96 and 76, but were run only with a first form of the fix.
 
 **Cost.** None is known. [A mass enrolment under a run](../bug-too-many-peers-in-a-mass-enrolment.md) still passes the limit, for another reason.
