@@ -6,17 +6,17 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <ctime>
 
 namespace driftwell::sim {
 namespace {
 
-// A seed that loops is ended by a count of its events, which is the same on every machine. Only a loop within an event
-// needs a limit on CPU time, and that is far beyond what a slow machine takes.
-constexpr uint64_t kEventsForASeed = 10'000'000;
-constexpr uint64_t kEventsInARound = 1000;
-constexpr rlim_t kCpuSecondsForARound = 60;
-constexpr size_t kServersForOneLimit = 20;  // A larger pool has more to simulate, and gets more in proportion.
+// Ends a seed that loops. The address sanitizer makes the same work take about five times as long.
+#ifdef __SANITIZE_ADDRESS__
+constexpr rlim_t kCpuSecondsForASeed = 300;
+#else
+constexpr rlim_t kCpuSecondsForASeed = 60;
+#endif
+constexpr size_t kServersForOneLimit = 20;  // A larger pool takes more CPU to simulate, and gets more in proportion.
 constexpr size_t kMaxReportBytes = 1 << 16;
 constexpr uint64_t kSeedsBetweenReports = 5000;
 
@@ -45,26 +45,13 @@ struct Child {
   int report;  // A file in memory.
 };
 
-Outcome simulate_within_limits(uint64_t seed, Options options) {
-  const size_t scale = std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
-  uint64_t events = 0;
-  options.before_each_event = [&] {
-    if (events++ % kEventsInARound != 0) return;
-    require(events <= scale * kEventsForASeed, "the seed takes over {} events", scale * kEventsForASeed);
-    rlimit limit{};
-    getrlimit(RLIMIT_CPU, &limit);
-    limit.rlim_cur = std::min<rlim_t>(std::clock() / CLOCKS_PER_SEC + scale * kCpuSecondsForARound, limit.rlim_max);
-    setrlimit(RLIMIT_CPU, &limit);
-  };
-  options.before_each_event();
-  return simulate(seed, options);
-}
-
 [[noreturn]] void run_child(const Child& child, const Campaign& campaign, const Options& options) {
-  const rlimit no_core{0, 0};
+  const rlim_t cpu_s = kCpuSecondsForASeed * std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
+  const rlimit limit{cpu_s, cpu_s}, no_core{0, 0};
+  setrlimit(RLIMIT_CPU, &limit);
   setrlimit(RLIMIT_CORE, &no_core);
-  Outcome outcome = simulate_within_limits(child.seed, options);
-  if (campaign.twice && simulate_within_limits(child.seed, options).fingerprint != outcome.fingerprint)
+  Outcome outcome = simulate(child.seed, options);
+  if (campaign.twice && simulate(child.seed, options).fingerprint != outcome.fingerprint)
     outcome.violation = "it does not repeat";
   const Bytes report = encode(outcome);
   _exit(write(child.report, report.data(), report.size()) == static_cast<ssize_t>(report.size()) ? 0 : 1);

@@ -35,7 +35,6 @@ Bytes sign_as_server(const pb::Server& server, ByteView text) {
 
 World::World(uint64_t seed, const Options& options)
     : timeline(seed, options.log), scenario(timeline.chance, options), fabric(timeline, scenario.between_labs) {
-  timeline.before_each_event = options.before_each_event;
   caps = options.small_caps ? kSmallCaps : Caps();
   signatures.are_invitations_plain = scenario.plain_invitations;
   if (scenario.files) folders.emplace();

@@ -27,7 +27,6 @@ struct Options {
   bool report = false;       // Print a drill's figures.
   bool log = false;          // Print faults, events and the servers' logs,
   bool trace = false;        // and the packets too.
-  std::function<void()> before_each_event;  // May be unset, and may throw a Violation.
 };
 
 // A run, and what it starts from.

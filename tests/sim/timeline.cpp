@@ -34,7 +34,6 @@ bool Timeline::run(Duration limit, const std::function<bool()>& done) {
     heap_.pop_back();
     at_once = event.when == now_ ? at_once + 1 : 0;
     require(at_once < kMaxEventsAtOnce, "a server spins without letting time pass");
-    if (before_each_event) before_each_event();
     now_ = event.when;
     remember(now_.count());
     if (event.actor && event.actor->paused) {

@@ -57,7 +57,6 @@ class Timeline {
   uint64_t fingerprint() const { return fingerprint_; }
 
   Chance chance;
-  std::function<void()> before_each_event;  // May be unset.
 
  private:
   struct Event {
