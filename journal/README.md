@@ -240,6 +240,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A signed read, upload or `trust-disks` counts once on each server](bug-signature-counts-on-each-server.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
+- [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
@@ -252,6 +253,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
+- [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)

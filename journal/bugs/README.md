@@ -57,6 +57,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A replay beside the run kept tight disks full](replay-fills-tight-disks.md)
 - [Frequent restarts kept old steps on the disks](restarts-keep-recent-steps.md)
 - [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
+- [The room to recompute a shown step went to a longer run, or to a later one](reserved-room-was-given-away.md)
 - [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
 - [A slow lab was never left out while only runs with a share advanced](slow-lab-stays-under-a-side-run.md)
@@ -120,6 +121,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
 - [An upload took 65 times its size in memory](upload-took-any-memory.md)
 - [In a pool of up to three labs, a plain invitation could give one lab half of the votes](votes-in-a-small-pool.md)
+- [In a pool with thousands of runs, a revocation left some without their mark](revocation-left-runs-unmarked.md)
+- [In a pool with thousands of runs, a revocation silenced one leader after another](revocation-silenced-each-leader.md)
 - [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
 
 ## Replays and lost steps
@@ -145,6 +148,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A pinned replayed step had two copies in a run that asked for three](replayed-step-has-two-copies.md)
 - [`export` called a replayed and pinned step "no longer kept"](replayed-step-of-a-stopped-folder.md)
 - [A token that read its replayed steps again kept all others from replaying](reread-replays-keep-others-out.md)
+- [A restoring replay computed the same stretch as its run](restoration-repeats-its-runs-recovery.md)
 - [The run gets far less than a third of the pool while lost steps are restored](run-crawls-during-a-restoration.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
 - [A short turn of slow steps paused the run for too long](short-turns-with-slow-steps.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
 - [Replays, restorations and pauses took turns so that a run stood still](turns-starve-a-run.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
@@ -353,6 +357,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [An old CPU had to compute when only its disk was needed](old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
 - [Many dead links between live servers stopped a large pool](dead-links-between-labs-stopped-the-run.md)
@@ -388,6 +393,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
 - [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
+- [In `groups`, a compact satellite at rest took its whole host](compact-satellite-took-its-host.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
@@ -627,6 +633,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One command of a newer program left a pool dead after its upgrade](new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](no-test-of-an-upgrade.md)
 - [The upgrade from version 0.1 dropped kept steps](upgrade-drops-kept-steps.md)
+- [After an upgrade, servers went on giving `groups` with the errors of 0.6](upgrade-left-mixed-groups.md)
 - [With hole substeps, `watch-forces` said that honest servers of 0.6 give no sound copy](watch-forces-failed-on-holders-of-0-6.md)
 
 ## etcd

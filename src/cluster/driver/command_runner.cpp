@@ -354,7 +354,7 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
 // Of two runs with one name, the older one has it. That is right only if the other is its own replacement.
 std::string CommandRunner::objection_to_recovery(const pb::Run& run, const pb::Command& command) const {
   if (command.expected_settings().replaced_by() != run.replaced_by())
-    return "the run has been replaced; `driftwell resume --run ID` of this version brings it back";
+    return "the run has been replaced; `driftwell resume --run ID` of release 0.7 or later brings it back";
   const std::string submitter =
       command.has_signed_request() ? context_.signatures.read_order(command.signed_request()).submitter() : "";
   for (const pb::Run* other : visible_runs(lead_.config())) {
@@ -394,6 +394,10 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
       return refuse(fmt::format("the run cannot end at step {}, since the steps up to {} are done or under way",
                                 command.set_last_step(), begun.value));
     }
+  }
+  if (command.has_set_last_step()) {
+    const std::string why = admit_longer_run(lead_.epoch()->storage->inputs(), *found, command.set_last_step());
+    if (!why.empty()) return refuse(why);
   }
   pb::Run& run = *find_run(replicator.amend(), id);
   if (command.has_set_last_step()) {
