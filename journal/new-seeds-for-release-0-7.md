@@ -22,7 +22,7 @@ A seed repeats only with the same code, so each line names its commit.
 
 ## The simulator at 829ae834
 
-Of the seeds 5115001 to 5119000, only 5118933 failed, with "the process ended: Killed". It passed 60 s of CPU time on a crowded machine.
+Of the seeds 5115001 to 5119000, only 5118933 failed, with "the process ended: Killed". It passed 60 s of CPU time on a crowded machine. Without that limit it passes, in 61 s.
 
 ## The testers' scripts at a8da98fd
 

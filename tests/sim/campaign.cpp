@@ -46,7 +46,8 @@ struct Child {
 };
 
 [[noreturn]] void run_child(const Child& child, const Campaign& campaign, const Options& options) {
-  const rlim_t cpu_s = kCpuSecondsForASeed * std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
+  const rlim_t cpu_s = campaign.cpu_factor * kCpuSecondsForASeed *
+                       std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
   const rlimit limit{cpu_s, cpu_s}, no_core{0, 0};
   setrlimit(RLIMIT_CPU, &limit);
   setrlimit(RLIMIT_CORE, &no_core);
