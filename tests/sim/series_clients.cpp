@@ -159,7 +159,12 @@ std::string SeriesClients::lack_of_rows() const {
       const std::filesystem::path file = host.folder / kSeriesFolder / (series.id + ".rows");
       const std::filesystem::path order = host.folder / kSeriesFolder / (series.id + ".order");
       if (!host.wanted || !referee_.is_member(host) || !exists(file) || !exists(order)) continue;
-      const pb::SeriesState state = parse<pb::SeriesOrder>(read_sealed(order)).state();
+      pb::SeriesState state;
+      try {
+        state = parse<pb::SeriesOrder>(read_sealed(order)).state();
+      } catch (const DataError&) {
+        continue;  // It has rotted, and this is no copy until the server has mended it.
+      }
       // Opening a file cuts off the rows that a revocation has voided, so a copy is opened.
       const std::filesystem::path copy = host.folder / "inspected.rows";
       copy_file(file, copy);
