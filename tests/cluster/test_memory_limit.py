@@ -1,9 +1,16 @@
 """The largest run that a pool accepts stays within its servers' --memory, as the kernel counts it."""
 
+import contextlib
+import os
 import re
-import resource
+import signal
+import threading
+import time
 from pathlib import Path
 
+import pytest
+
+from floods import Flood, Flooding
 from support.program import TIMEOUT_S, wait_until
 from support.stored_steps import get_json, pool_of, status_of
 
@@ -23,9 +30,15 @@ def peak_bytes(server):
 
 
 def enforce(server, limit):
-    """Has the kernel refuse allocations beyond the limit. It also counts the threads' untouched stacks, so they are added."""
-    memory = memory_of(server)
-    resource.prlimit(server.pid, resource.RLIMIT_DATA, (limit + memory["VmData"] - memory["RssAnon"],) * 2)
+    """Kills the server once it has held more than the limit, as a control group would."""
+    def watch():
+        with contextlib.suppress(OSError, KeyError):  # The server has ended.
+            while peak_bytes(server) <= limit:
+                time.sleep(0.05)
+            print(f"{server.name} is killed, since it has held {peak_bytes(server)} bytes")
+            server.signal(signal.SIGKILL)
+
+    threading.Thread(target=watch, daemon=True).start()
 
 
 def test_the_largest_run_stays_within_the_limit(tmp_path):
@@ -48,7 +61,33 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
             goal = (status_of(labs)["step"] or 0) + 8
             wait_until(lambda: (status_of(labs)["step"] or 0) >= goal, "eight more steps", 3 * TIMEOUT_S)
             if name:
+                assert peak_bytes(labs.servers[name]) <= MEMORY
                 labs.servers[name].kill()
+        assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
+
+
+@pytest.mark.parametrize("particles", [
+    2 * ROOM,
+    pytest.param(5 * ROOM // 2, marks=pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"),
+                                                         reason="it needs DRIFTWELL_LONG_TESTS=1"))])
+def test_catalogues_and_pictures_on_all_servers_beside_a_large_move_stay_within_the_limit(tmp_path, particles):
+    queries = [Flood("/v1/steps/newest/groups?min_count={n}", 3),
+               Flood("/v1/steps/newest/projection?pixels=900&format=npy&width=9.{n}", 4),
+               Flood("/v1/steps/newest/field", 3, ",".join(f"{x / 1000},0,1" for x in range(5000)).encode())]
+    with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
+        for server in labs.servers.values():
+            enforce(server, MEMORY)
+        labs.operate("submit", "--ic", f"merger:n={particles}", "--accuracy", 0.01, "--balance", "fixed")
+        tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
+        labs.advance(1)
+        for query, token in zip(queries, tokens):
+            for name in "abc":
+                stack.enter_context(Flooding(query, labs.host(name), token))
+        for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
+            labs.advance(10)
+            assert peak_bytes(labs.servers[name]) <= MEMORY
+            labs.servers[name].signal(fault)
+        labs.advance(10)
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
 
 
