@@ -361,6 +361,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
 - [Many dead links between live servers stopped a large pool](dead-links-between-labs-stopped-the-run.md)
+- [The second forwarder of a detour kept changing its route](second-forwarder-kept-changing-its-route.md)
 - [A disk that had hung before was waited for eight times as long](disk-hangs-again.md)
 - [A failed audit could be forgotten](dispute-is-dropped.md)
 - [A disk whose reads hung stopped the pool without end](hung-reads.md)

@@ -183,9 +183,12 @@ void Overlay::receive(ServerId hop, Lane lane, const Packet& packet) {
   const ServerId origin = frame.origin() != 0 ? frame.origin() : hop;
   const bool is_for_this_server = frame.destination() == 0;
   if (takes_usual_route(frame)) {
-    // The second forwarder of a detour must send the answers back the same way too.
-    const bool is_detour = frame.detour() && (is_for_this_server || hop != origin);
-    return_routes_[origin] = {hop, now + kLearnedRouteLasts, is_detour};
+    return_routes_[origin] = {hop, now + kLearnedRouteLasts, is_for_this_server && frame.detour()};
+    if (!is_for_this_server && frame.detour() && hop != origin) {
+      ways_back_[{frame.destination(), origin}] = {hop, now + kLearnedRouteLasts, true};
+    } else if (!is_for_this_server) {
+      ways_back_.erase({frame.destination(), origin});
+    }
   }
   is_for_this_server ? deliver(hop, lane, frame, packet.body) : forward(hop, lane, std::move(frame), packet.body);
 }
@@ -195,7 +198,7 @@ void Overlay::forward(ServerId hop, Lane lane, pb::Frame frame, SharedBytes body
   const bool is_first_forwarder = frame.origin() == 0;
   // The reply to a probe that tries out a detour names the way back. This server's own may be dead, or need a new link.
   const bool retraces = links_.contains(frame.first_forwarder());
-  const ServerId next = !is_first_forwarder ? to : retraces ? frame.first_forwarder() : route(to, hop);
+  const ServerId next = !is_first_forwarder ? to : retraces ? frame.first_forwarder() : onward_hop(hop, to);
   // A detour should need no new link, so a probe that tries one out goes over none.
   if (frame.probe().first_hop() != 0 && !is_connected(next)) return;
   frame.set_first_forwarder(is_first_forwarder ? 0 : hop);
@@ -317,6 +320,12 @@ ServerId Overlay::gateway_into(size_t group) const {
 
 ServerId Overlay::next_hop(ServerId to) const { return to == self() ? to : route(to, 0); }
 
+// The answers to what came by a detour go back the same way, since this server's own route may be dead unnoticed.
+ServerId Overlay::onward_hop(ServerId from, ServerId to) const {
+  const auto back = ways_back_.find({from, to});
+  return back != ways_back_.end() && can_forward(back->second.hop) ? back->second.hop : route(to, from);
+}
+
 ServerId Overlay::route(ServerId to, ServerId forwarded_from) const {
   const auto detour = detours_.find(to);
   if (detour != detours_.end() && detour->second.hop != forwarded_from) return detour->second.hop;
@@ -365,6 +374,7 @@ void Overlay::tick() {
   }
   health_.expect_stalls(network_.expected_stalls());
   for (const ServerId server : health_.tick()) probe(server);
+  std::erase_if(ways_back_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   std::erase_if(detours_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   for (const auto& [server, detour] : detours_) {
     if (links_.contains(server)) keep_warm(server, is_closed(server) ? kKeepaliveRetry : kProbeEvery);

@@ -174,6 +174,7 @@ class Overlay {
   bool can_forward(ServerId server) const;
   ServerId gateway_into(size_t group) const;
   ServerId usual_hop(ServerId to, ServerId forwarded_from) const;
+  ServerId onward_hop(ServerId from, ServerId to) const;
   ServerId route(ServerId to, ServerId forwarded_from) const;
 
   void tick();
@@ -213,6 +214,8 @@ class Overlay {
   absl::flat_hash_map<ServerId, Link> links_;
   std::map<ServerId, LearnedRoute> detours_;                   // Found by this server's own probes.
   absl::flat_hash_map<ServerId, LearnedRoute> return_routes_;  // How each peer's last packet came.
+  // Of the detours in which this server is the second forwarder, by the sender and the receiver of their answers.
+  std::map<std::pair<ServerId, ServerId>, LearnedRoute> ways_back_;
   Usage usage_;
   Lifetime lifetime_;
 };

@@ -192,6 +192,28 @@ TEST(Overlay, AProbeIsNotAnsweredByAWayThatOtherAnswersDoNotTake) {
   EXPECT_TRUE(is_answered);
 }
 
+TEST(Overlay, ADetourAndTheOwnTrafficOfItsSecondForwarderDoNotMoveEachOther) {
+  TestPool pool({2, 2});
+  pool.run(2s);
+  const auto go_around = [&](ServerId from, ServerId to) {
+    send_datagram(pool, from, to, share("x"), {.awaits_answer = true});
+    pool.run(1500ms);
+  };
+  pool.cut(1, 3);
+  pool.cut(1, 4);
+  pool.cut(2, 4);
+  go_around(2, 4);
+  go_around(1, 4);
+  pool.dead_links.erase({1, 3});
+  pool.dead_links.erase({3, 1});
+
+  ASSERT_EQ(legs(pool, 1, 4), 3U);
+  EXPECT_EQ(legs(pool, 4, 1), 3U);
+  EXPECT_EQ(legs(pool, 3, 1), 1U);
+  EXPECT_EQ(legs(pool, 1, 3), 1U);
+  EXPECT_EQ(legs(pool, 4, 1), 3U);
+}
+
 TEST(Overlay, ADeadGatewayIsGoneAround) {
   TestPool pool(labs(20, 10));
   pool.run(10s);
