@@ -361,6 +361,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An old CPU had to compute when only its disk was needed](old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
+- [Many dead links between live servers stopped a large pool](dead-links-between-labs-stopped-the-run.md)
+- [The second forwarder of a detour kept changing its route](second-forwarder-kept-changing-its-route.md)
 - [A disk that had hung before was waited for eight times as long](disk-hangs-again.md)
 - [A failed audit could be forgotten](dispute-is-dropped.md)
 - [A disk whose reads hung stopped the pool without end](hung-reads.md)
@@ -380,6 +382,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A sound lab was left out for another lab's slow uplink](sound-lab-is-blamed.md)
 - [Where all links were slow, the leader threw out sound servers in turn](sound-servers-relieved-in-turn.md)
 - [A large galaxy with a spinning or anisotropic halo drifted](spinning-haloes-drifted.md)
+- [A server had too many peers when the leader's lab failed in a pool of 600](too-many-peers-after-a-labs-failure.md)
 
 ## Queries
 
