@@ -225,6 +225,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [Under `ulimit -v`, many waiting queries can fail the run (open)](bug-queries-exhaust-a-limited-address-space.md)
+- [`resume` accepts a stopped run whose room has been given away (open)](bug-resume-skips-the-check-of-room.md)
 - [A revoked token's series stay if its name gets a new token at once (open)](bug-series-outlast-a-replaced-token.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)

@@ -644,4 +644,4 @@ Each change that accepts more was in a commit of tests alone. The other commits 
 **One objection stands.** `submit` refuses runs that meet the condition of P338, since it reserves eight steps and not five, and `resume --steps` can be refused, which P247 does not say.
 Three of those steps are for waypoints, which make a late answer rarer but do not end it. The changelog and the guide to storage state these costs, but some users of small disks lose by them.
 
-At the time of this review, 53155429, d3650bbe, 1d2008df, 259708bd and 9774fb42 had not been merged. Without 259708bd, the objection to 41dabc9c stays open.
+The rows of P338 and P247 have since got links to those conditions, as the reviewer asked.

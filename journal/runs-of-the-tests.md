@@ -65,3 +65,9 @@ At af502107, three listed seeds of the simulator failed, since other fixes had g
 We ended the run at bb8ac098 once that third seed, 31 of `--small-caps`, had failed again. The leader still rested for 2 s whenever a snapshot's replay took over 2 s, and that rest is now gone too.
 The fix gives the seed another history with a smaller backlog, so its passing does not show that the old backlog of 56 snapshots would now be written within the simulator's 150 s.
 At 8102a176, the test of a leader's short absence failed. 87ae378f had the same code, and passed one run and failed the next. [That fix had been incomplete](bugs/new-leader-makes-third-copies.md).
+531d7c48 passed. In a trial before it, seed 31 of `--small-caps` had failed once more, and that history showed [the true cause](bugs/overdue-snapshots-never-caught-up.md).
+In a trial of the later fixes, seed 286 showed [a fault of the new routing](bugs/second-forwarder-kept-changing-its-route.md). Six seeds of `--file-faults` aborted there, before the referee had learnt to read a rotted order.
+
+## The sanitizers
+
+At 87ae378f, a pool of four servers ran under every kind of client through seven faults, once with the thread sanitizer (708 s) and once with the address sanitizer (439 s). Neither made a report.
