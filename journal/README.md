@@ -223,6 +223,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
+- [`groups` can merge a cored host into its dense satellite (open)](bug-groups-merge-a-cored-host.md)
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [A revoked token's series stay if its name gets a new token at once (open)](bug-series-outlast-a-replaced-token.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)

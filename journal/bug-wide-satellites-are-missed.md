@@ -4,7 +4,7 @@
 
 **How it shows.** A Plummer sphere of 500 particles, with a scale of 7, rests 7 from the centre of a host with twenty times its mass and a scale of 10. Neither query lists it, although `bound` of its own particles keeps it.
 It depends on the seed. Of 22 satellites at rest within the host's scale radius, with scales of 0.4 to 0.6 of their distance, only 5 were found. All 6 with the scale 5 at the distance 14 were found.
-Once in eleven scenes, a compact satellite with 0.3 of its host's mass was one group with it, at two thirds of its scale radius.
+A dense, heavy satellite [can also be one group with its host](bug-groups-merge-a-cored-host.md).
 
 **The likely cause.** Such a satellite is hardly denser than its host even in phase space, and its potential binds more of the host's particles than of its own. A tide would destroy it within an orbit, so it occurs mostly in initial conditions.
 

@@ -3,28 +3,7 @@
 import numpy as np
 import pytest
 
-import driftwell as client
-from support.snapshots import write_hdf5
-from support.workloads import blob
-
-
-def run_of(start_pool, folder, positions, velocities, masses):
-    world = blob(np.random.default_rng(0), len(masses), 1, 1)
-    world.position[:], world.velocity[:], world.mass[:] = positions, velocities, masses
-    pool = start_pool("--ic", write_hdf5(folder / "ic.hdf5", world), "--G", 1, "--softening", 0.02, "--dt", 1e-4,
-                      "--steps", 0, "--stay")
-    pool.wait_for_step(0)
-    return client.connect(pool.servers[0].url, pool.token, progress=False)
-
-
-def plummer(rng, count, mass, scale):
-    def directions():
-        vectors = rng.normal(size=(count, 3))
-        return vectors / np.linalg.norm(vectors, axis=1)[:, None]
-
-    radii = scale / np.sqrt(rng.uniform(0, 0.99, count) ** (-2 / 3) - 1)
-    speeds = np.sqrt(rng.beta(1.5, 4.5, count) * 2 * mass / np.hypot(radii, scale))
-    return directions() * radii[:, None], directions() * speeds[:, None], np.full(count, mass / count)
+from support.spheres import host_with, plummer, run_of
 
 
 def kuzmin_disc(rng, count):
@@ -58,6 +37,13 @@ def test_a_compact_satellite_at_rest_does_not_take_its_host(start_pool, tmp_path
     satellite = positions + (4, 0, 0), velocities, masses
     groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, satellite))).groups()
     assert groups.masses == pytest.approx([1, 0.3], rel=0.05)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_host_does_not_slide_onto_its_compact_satellite(start_pool, tmp_path, seed):
+    rng = np.random.default_rng(seed)
+    groups = run_of(start_pool, tmp_path, *host_with(rng, 600, 0.15, 0.1, 2.5)).groups()
+    assert groups.masses == pytest.approx([1, 0.15], rel=0.05)
 
 
 def test_a_passer_does_not_move_its_hosts_centre(start_pool, tmp_path):

@@ -5,6 +5,7 @@ import numpy as np
 import driftwell as client
 from support.known_issue import known_issue
 from support.snapshots import write_hdf5
+from support.spheres import host_with, plummer, run_of
 from support.workloads import Workload, blob, three_holes
 
 
@@ -27,3 +28,13 @@ def test_the_tracers_of_black_holes_on_a_wide_orbit_are_in_groups(start_pool, tm
     listed, bound = run.groups().counts.sum(), run.bound().bound_count
     with known_issue("groups-miss-wide-black-holes"):
         assert listed > 0.95 * bound
+
+
+def test_a_cored_host_and_its_heavy_satellite_are_two_groups(start_pool, tmp_path):
+    rng = np.random.default_rng(0)
+    run = run_of(start_pool, tmp_path, *host_with(rng, 1200, 0.3, 0.35, 3))
+    assert run.bound(id_range=[1, 4000]).bound_count > 3800
+    assert run.bound(id_range=[4001, 5200]).bound_count > 1100
+    count = len(run.groups().ids)
+    with known_issue("groups-merge-a-cored-host"):
+        assert count == 2

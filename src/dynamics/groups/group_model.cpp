@@ -343,7 +343,9 @@ bool GroupModel::is_compact_part_of(const GroupModel& other) const {
   const double distance = std::sqrt(squared_distance(centre, other.centre));
   if (distance < half_mass_radius)
     return potential_at(core_radius) * core_radius < kLikeAPoint * potentials.back() * radii.back();
-  return distance > other.core_radius && core_radius < kCompactCore * other.core_radius;
+  // A satellite that is still compact as a whole has taken little. Its model keeps the host's from sliding onto it.
+  const bool has_spread = half_mass_radius > kCompactCore * other.half_mass_radius;
+  return has_spread && distance > other.core_radius && core_radius < kCompactCore * other.core_radius;
 }
 
 void GroupModel::take_potential_of(const GroupModel& other, double factor) {

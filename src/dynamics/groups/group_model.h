@@ -58,7 +58,7 @@ struct GroupModel {
   bool overlaps(const GroupModel& other) const;
   // Whether the two have one centre and one velocity, as far as their cores can tell.
   bool coincides_with(const GroupModel& other) const;
-  // Whether this is a black hole or a compact satellite, away from the middle of the heavier `other` that holds it.
+  // Whether this is a black hole in the heavier `other`, or a compact satellite whose model has spread into it.
   bool is_compact_part_of(const GroupModel& other) const;
   // With its reach, and deeper by that factor. The centre and the velocity stay.
   void take_potential_of(const GroupModel& other, double factor = 1);

@@ -1,0 +1,33 @@
+"""Plummer spheres with G = 1, as arrays of positions, velocities and masses."""
+
+import numpy as np
+
+import driftwell as client
+from support.snapshots import write_hdf5
+from support.workloads import blob
+
+
+def run_of(start_pool, folder, positions, velocities, masses):
+    world = blob(np.random.default_rng(0), len(masses), 1, 1)
+    world.position[:], world.velocity[:], world.mass[:] = positions, velocities, masses
+    pool = start_pool("--ic", write_hdf5(folder / "ic.hdf5", world), "--G", 1, "--softening", 0.02, "--dt", 1e-4,
+                      "--steps", 0, "--stay")
+    pool.wait_for_step(0)
+    return client.connect(pool.servers[0].url, pool.token, progress=False)
+
+
+def plummer(rng, count, mass, scale):
+    def directions():
+        vectors = rng.normal(size=(count, 3))
+        return vectors / np.linalg.norm(vectors, axis=1)[:, None]
+
+    radii = scale / np.sqrt(rng.uniform(0, 0.99, count) ** (-2 / 3) - 1)
+    speeds = np.sqrt(rng.beta(1.5, 4.5, count) * 2 * mass / np.hypot(radii, scale))
+    return directions() * radii[:, None], directions() * speeds[:, None], np.full(count, mass / count)
+
+
+def host_with(rng, count, mass, scale, distance):
+    """A host with the mass 1 and the scale 3, in which such a satellite circles."""
+    host, (positions, velocities, masses) = plummer(rng, 4000, 1, 3), plummer(rng, count, mass, scale)
+    placed = positions + (distance, 0, 0), velocities + (0, distance / (distance**2 + 9) ** 0.75, 0), masses
+    return map(np.concatenate, zip(host, placed))
