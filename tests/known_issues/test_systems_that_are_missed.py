@@ -5,7 +5,7 @@ import numpy as np
 import driftwell as client
 from support.known_issue import known_issue
 from support.snapshots import write_hdf5
-from support.spheres import host_with, plummer, run_of
+from support.spheres import host_with, run_of
 from support.workloads import Workload, blob, three_holes
 
 
