@@ -223,6 +223,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
+- [`groups` can merge a cored host into its dense satellite (open)](bug-groups-merge-a-cored-host.md)
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [Under `ulimit -v`, many waiting queries can fail the run (open)](bug-queries-exhaust-a-limited-address-space.md)
 - [`resume` accepts a stopped run whose room has been given away (open)](bug-resume-skips-the-check-of-room.md)
