@@ -71,3 +71,4 @@ In a trial of the later fixes, seed 286 showed [a fault of the new routing](bugs
 ## The sanitizers
 
 At 87ae378f, a pool of four servers ran under every kind of client through seven faults, once with the thread sanitizer (708 s) and once with the address sanitizer (439 s). Neither made a report.
+The unit tests of 18 modules also passed with the thread sanitizer. We ended those of `run` and `gravity`, unfinished, after 19 and 31 minutes on a crowded machine. The unit tests were not run with the address sanitizer.
