@@ -198,6 +198,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Reaching full size](the-full-size-run.md): from 379 steps an hour on 600 machines to 3,216, and what each cause was.
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [What the fixes cost together](cost-of-the-fixes.md), and [every run of the full tests](runs-of-the-tests.md) on the way.
+- [What the fixes to release 0.6 cost](cost-of-the-fixes-to-0-6.md): fewer steps on the working day, and slower wide queries.
 
 ## Independent checks
 
@@ -223,11 +224,9 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [`groups` can merge a cored host into its dense satellite (open)](bug-groups-merge-a-cored-host.md)
+- [A satellite that moves with its host's disc gets part of that disc (open)](bug-satellite-takes-part-of-a-disc.md)
+- [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
-- [Under `ulimit -v`, many waiting queries can fail the run (open)](bug-queries-exhaust-a-limited-address-space.md)
-- [`resume` accepts a stopped run whose room has been given away (open)](bug-resume-skips-the-check-of-room.md)
-- [A revoked token's series stay if its name gets a new token at once (open)](bug-series-outlast-a-replaced-token.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
@@ -244,6 +243,8 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
+- [A branch on a new grid lists its parent's file as the snapshot of its first step (open)](bug-branch-lists-a-snapshot-of-another-grid.md)
+- [A submitter who brings back a replaced run raises an alert for the whole pool (open)](bug-submitters-recovered-run-raises-an-alert.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
@@ -259,8 +260,15 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
+- [Under `ulimit -v`, one token can keep other researchers out (open)](bug-one-token-takes-all-threads.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
+- [A submitter's small runs take up to 3.7 times its `--cores`](bug-small-runs-pass-their-cores.md)
+- [Snapshot files that a leader's crash has left can make `remove` refuse](bug-left-over-snapshot-blocks-a-removal.md)
+- [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](bug-receipts-are-not-handed-over.md)
+- [The first `submit` can replace a server's certificate, so that an open page finds no server](bug-first-submit-changes-the-certificate.md)
+- [`submit` can be refused after a resting server's `--disk` has been raised](bug-old-size-of-a-resting-disk.md)
+- [`resume` accepts a stopped run whose room has been given to others](bug-resume-skips-the-check-of-room.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](bug-too-many-peers-in-a-mass-enrolment.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

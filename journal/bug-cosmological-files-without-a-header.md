@@ -20,3 +20,7 @@ P379 promises that an isolated galaxy with a leftover cosmology needs no flag. `
 two haloes at rest 300 kpc apart, with their peculiar velocities, and two isolated galaxies that approach at 21 km/s.
 
 **The test.** `tests/known_issues/test_files_that_are_misjudged.py`.
+
+A cutout without a header is also accepted [in a run with an external potential](bugs/satellite-was-called-cosmological.md), where satellites look the same.
+
+**Is a fix left to try?** No. The same bytes are a valid input, which must be accepted.

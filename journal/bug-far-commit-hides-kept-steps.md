@@ -26,7 +26,7 @@ by a server that flipped bits while a lost step was recomputed. The pool sees th
 It mends the run only if it gets the very digest that the pool's recomputation gave. That takes two independent computations which agree, so no single faulty machine can cause it, the operator's included. If it gets the
 committed digests, it says that a server is faulty, and leaves the run alone.
 
-**What is left.** A run may be too large for the operator's machine, or take longer there than `--check-for` allows. `revoke` then prints the `submit` that goes on from the last sound step, and the operator decides. The digest of a
+**What is left, and why it stays.** A run may be too large for the operator's machine, or take longer there than `--check-for` allows. `revoke` then prints the `submit` that goes on from the last sound step, and the operator decides. The digest of a
 step depends on every particle, so no sample can check it. A [recheck](rechecks.md) has the pool recompute the steps twice, with audits, and marks them as wrong. It replaces no run by itself, since the same faulty server may take part in both. Nor is it proof that no server holds a part of the step: a lost step
 can look like that, and a hostile leader can plant slices. That case is in `tests/known_issues/test_false_commits_without_a_gap.py`.
 

@@ -10,7 +10,7 @@
 connections and other addresses alone. In one run of `bench/floods.py`'s hang-ups on a crowded machine, the thread that serves connections took 36% of a core before, and 4% now. That client
 waits when its connection is dropped, and one that does not wait still costs the kernel something. The pace was not measured again.
 
-**What is left.** Each address has its own account, so a flood from many addresses is accepted as before, and the filter holds only 32. One account for all strangers would let such a flood shut out the operator, who is a
+**What is left, and why it stays.** Each address has its own account, so a flood from many addresses is accepted as before, and the filter holds only 32. One account for all strangers would let such a flood shut out the operator, who is a
 stranger too until the first request has been read. A server that accepts only a share of a flood accepts that same share of the operator's attempts from a new address, and a revocation must reach
 every server directly. Only a cheaper connection would serve both. One costs about 66 µs on a crowded machine, where the test allows 20, and a profile shows no function that takes more than about 5% of all samples. The floods of requests that left 77% were not measured again, and their cause is not known.
 

@@ -39,9 +39,25 @@ Dead links between servers that others can still hear [are gone around](bugs/dea
 `driftwell_day --dead-links-at 8` tries to show that, by cutting a server off from its eight backups. With seed 1 no epoch ends and the longest gap is 4.1 s, which `simulator_dead_links_early_in_a_large_run` now requires to stay within the bound. Seeds 2 to 4 had 4.0 to 4.3 s.
 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step [is found as quickly as any other](bugs/spin-before-the-first-commit.md).
-In a new run's first three steps no usual pace is known, so a spin looks like a long job and costs two minutes (`test_a_spin_in_a_first_step_is_found_in_time`). No fix was built: the other servers' times would be the only measure, and an unbalanced first step would then get sound servers left out.
+So is, in a small run, [one just after step 0](bugs/spin-in-the-first-steps.md). Before step 0 is committed there is no step to measure by, so a spin costs two minutes. So does a second spin in the first three steps.
+A side run's jobs have no such limit, so a spin in its first steps held it up for all of the 400 s that we waited, in eight seeds of eight (`tests/known_issues/test_early_spin.py`).
+No fix was built for that. A side run gives way to the active one, so its first jobs may well look like spins, and each false alarm would end the epoch of all runs.
 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
 
 **One worker's fault on real machines.** On 80 machines with a mean step of 3 s, a power loss cost 10.9 s and a kill 9.9 s, where about 8 s are promised. [The costs of a recovery](what-faults-cost.md) and one step add up to more than that bound, so it needs a takeover within the step, which was not built.
 In the simulated day on 80 servers a silent worker cost two steps and 1.6 to 2.1 s in four seeds. `tests/known_issues/test_gaps_in_a_simulated_day.py` has the worst.
+
+## Four attempts that were dropped
+
+Each was built, and run in `driftwell_day` with the flags of the expected failures above.
+
+| For | The change | What happened | Why it was dropped |
+|---|---|---|---|
+| A fading lab | The leader's own lab is blamed as a whole at its second suspicion, as other labs are | The gaps were the same to 0.1 s in six seeds | It gains nothing |
+| A fading lab | A lab is left out after half the delay that `kDelayWorthARecovery` allows | Of 20 seeds, 14 opened a new epoch after the cut. Two missed the bound before, by 0.7 s, and none after. Eight gaps shrank, by up to 3.6 s, and five grew, by up to 2.6 s | It only lowers a threshold that keeps sound labs at work on real networks, which the simulator cannot judge. It is the one to try on real machines |
+| One worker's fault | The suspicion timeout stays at 0.9 s, whatever the pool's size and the step | Two steps and 1.4 to 1.6 s in four seeds, against 1.6 to 2.1 s. But a pause of one second then ended an epoch in four seeds of four, against none | It trades the miss for false alarms, and cannot help after a kill, which is noticed at once |
+| An early hang | Slow servers are four times as strongly avoided as the backups of costly slices | Gaps of 3.7 to 9.7 s in eight seeds, against 3.0 to 5.6 s. Four passed 5 s, against two | It is worse |
+
+In the fading lab's failing seed, the leader names a successor 3.9 s into a cut that is complete after 4 s. That server never logs the request, and another is elected 1.9 s later.
+No takeover within a step was built, and the fading lab was not staged with steps of 0.2 s.

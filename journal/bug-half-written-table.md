@@ -39,3 +39,5 @@ gives the new table the old one's bytes. So its unwritten rows were never zeros,
 with two masses, which is an ordinary input. We compared such a pair, in HDF5's earliest and latest file formats, and no byte differs. So no reader can detect it. `tests/known_issues/test_half_written_table.py` keeps the case.
 
 **Test.** `tests/cli/test_doubtful_inputs.py`. It fails with release 0.5.0.
+
+**Is a fix left to try?** No. Each file that is still accepted has the bytes of a valid input.

@@ -48,4 +48,8 @@ With a fifth of the share for such replays, a step that a client was reading cam
 - In the second, with that fix and little optimisation, the run went on, and all but one of the lost steps were back after 167 s. But a client had by then waited 120 s for a step that lay nine steps from a stored one.
   Its replay began only 142 s after the loss. By reading, shorter replays that were also in demand kept overtaking it, while a long one had the place of the oldest. Ranking those in demand by their age is the next thing to try.
 
+**At a412eb5d** the campaign with seed 306 was run once, as listed, and **failed** at its 16th fault: "waited 120 s for every held step to have its copies". It had five cores, which builds and other tests shared. The machine's load rose from 36 to about 100 on 32 cores.
+Of 61 lost steps of the main run, 18 were left at the limit. They came back steadily. Two replays worked toward each other through the longest stretch, of over 400 steps, at 1.7 and 1.1 steps a second, and the second began only 68 s after the loss.
+We found no long stretch that was computed twice, and built no fix. The record was not checked, and the campaign was not run again.
+
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.

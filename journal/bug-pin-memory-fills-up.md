@@ -12,7 +12,7 @@ their token has no more unreleased pins in all than it may hold.
 
 **Pins in a true token's name.** Invented pins could take all 32 places of a token for an hour after the revocation. `revoke` now marks each pin that no remaining server was asked for. Such a pin lasts as before, but takes a place only once its token renews it.
 
-**What is left.** That pin still takes its room on the disks, and one of the pool's 6,400 places, until its token releases it, or for up to an hour. It looks just like a true pin that a researcher asked the revoked member for, and to end it could cost that researcher a step. Only a signature by each client could tell them apart, and a token
+**What is left, and why it stays.** That pin still takes its room on the disks, and one of the pool's 6,400 places, until its token releases it, or for up to an hour. It looks just like a true pin that a researcher asked the revoked member for, and to end it could cost that researcher a step. Only a signature by each client could tell them apart, and a token
 cannot sign. That case is in `tests/known_issues/test_pins_in_a_tokens_name.py`.
 
 **Test.** `PinMemoryTest`, whose cases about one token fail with the old memory, and `test_invented_pins_are_not_restored_in_place_of_true_ones`, which fails on 0.3.0. `test_invented_pins_take_none_of_a_true_tokens_places_and_no_pin_ends` covers the places.

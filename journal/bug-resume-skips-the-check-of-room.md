@@ -9,3 +9,6 @@
 **What was tried.** Nothing yet. Either a stopped run keeps its reserve, which refuses submissions that 0.6 accepted, or `resume` can be refused, which also meets the recovery of a replaced run.
 
 **The test.** `tests/known_issues/test_resume_without_room.py`.
+
+**A later attempt, undone.** f099bf13 made `resume` check the room. An independent tester of that fix (a model) saw it refuse a run just after `stop`, with nothing submitted between: it wanted 128 MB and had 101. That was worse than this bug.
+The tester also saw a refused `resume --steps 300` lower the last step from 500. Nobody has checked whether that remains.

@@ -13,7 +13,7 @@ command line refuses its certificate before it sends a request. So a hostile see
 The Python package reads the same list, and checks a certificate before it sends anything. It and the live page also kept every URL that a status had ever listed, and fell back on a
 revoked server by themselves. They now forget a server that a status no longer lists.
 
-**What is left.** A client that starts from a revoked server's URL, and has nothing but the pool's certificate, sends it the token. No fix is possible for that client: all that it has
+**What is left, and why it stays.** A client that starts from a revoked server's URL, and has nothing but the pool's certificate, sends it the token. No fix is possible for that client: all that it has
 and sees is the same as before the revocation. The revoked server still has its key, and can ignore the revocation, so
 it can repeat whatever it did to earn the token the day before. Asking another server first would not help, since the client learns of the others from this one. Certificates that the operator must renew would only limit the
 time, and would stop the pool whenever the operator is away. A browser cannot be given the list.

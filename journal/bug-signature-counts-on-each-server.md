@@ -14,4 +14,6 @@ Release 0.6 ignores the new field, and accepts the signature as before. The cost
 **What is left.** Plain HTTP proves no key. A public certificate may be a proxy's, whose key the server does not know. Servers must go on accepting clients that follow the guide of release 0.6.
 A `trust-disks` is a command, which servers pass on to each other, so it cannot name one. The servers of one `run --listen` share their key.
 
+**Why it stays.** To refuse a signature that names no server would shut out those clients, and every pool behind a proxy. A repeated `trust-disks` is refused by a server that has a leader, or that knows that the pool has acted on it.
+
 **The tests.** `tests/cluster/test_signatures_name_their_server.py` fails without the fix. `tests/known_issues/test_repeated_signatures.py` shows what is left.

@@ -31,3 +31,5 @@ These are the lines:
 **What was done.** `evolve` and `export` print a `bounding_box` in which nothing wraps, if yt's own would leave out particles or have their bulk near its faces (`tests/cli/test_yt_under_any_name.py`).
 
 **The test.** `tests/known_issues/test_files_that_are_misjudged.py`.
+
+**Is a fix left to try?** None in Driftwell, short of writing false coordinates or particles. It needs a change in yt.

@@ -85,6 +85,9 @@ On the first eight of those seeds, the earlier rules missed in 8 of 298 cases, b
 
 The 32 catalogues of the other eight also listed 11 groups of 52 to 106 particles that match no satellite's nucleus. We did not check which are clumps of debris, and which are patches of the disc.
 
+Since [the unbinding tries two frames](bugs/unbinding-ran-away.md), those seeds give 584 of 602 within 5%, and the first three of them 96 of 103. All 18 others are too heavy, by up to 22%. A stripped remnant has several self-bound sets, and the catalogue now finds a heavier one.
+By direct summation in their centre of mass's frame, 17 of the 18 groups keep at least 97% of their members, and the other 87%. At most 4% of their members came from other galaxies. Against a reference that tries that frame too, 592 are within 5%. So we changed the published figure, and not the code.
+
 ## Making it cheaper
 
 Beside a run, a catalogue gets only the queries' share and the idle time, so its CPU time matters most. With 4 million particles, over half of its time went on the search, and a quarter on fitting 371 seeds, of which 327 ended there.

@@ -12,7 +12,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B1 | P58 and the help let any run be the default, and the manual only an operator's | Settled. They predated submitters, and now agree with P142 |
 | B2 | P128 left `substeps` out of a step's time | Settled. It predated substeps, and now has the formula of P254 |
 | B3 | The table of errors had no 409 | Settled. It has the row |
-| B4 | P36 says that `latest` never gets a 404, but a waiting branch gives one | [Fixed in the code](bugs/latest-of-a-waiting-run.md). **Open** only for a run that has failed before its first step, where waiting cannot help |
+| B4 | P36 says that `latest` never gets a 404, but a waiting branch gives one | [Fixed in the code](bugs/latest-of-a-waiting-run.md). A run that has failed before its first step answers 409 |
 | B5 | P63 gives a pin of over an hour a 429, and `openapi.json` a 400 | [Fixed in the code](bugs/refusals-that-differed-from-the-promises.md) |
 | B6 | `leave` could go ahead without the copies of P149 | [Fixed in the code](bugs/leave-without-the-copies.md) for `leave NAME`. **Open** for [`leave --dir`](bug-local-leave-makes-one-copy.md), which succeeds with one copy elsewhere. P22 and P204 give it two minutes, in which a large store cannot be copied, and every restart and upgrade would have to try |
 | B7 | The least `--disk` was 300 MB or 200 MB | Settled. P73 and the help have the stronger 200 MB |
@@ -33,9 +33,9 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B22 | Harm outlasts a revocation, against P100 and P101 | **Open,** as [known issues](../README.md#with-a-hostile-member-or-a-stranger) |
 | B23 | A plain invitation is valid for other labs' hosts, against P161 and `invite --help` | [Fixed in the code](bugs/lab-poses-as-any-host.md), apart from [old invitations](bug-old-invitations-pose-as-hosts.md) |
 | B24 | Snapshots could not be fetched from a closed lab | [Fixed in the code](bugs/closed-labs-kept-their-snapshots.md) |
-| B25 | P160 says that an old CPU never slows the run, but it gets work if the run needs it | [Fixed in the code](bugs/old-cpu-computed-for-a-copy.md) where the run needs only its copies. **Open** where it needs its memory: without that server such a run would wait, so only the words could change |
-| B26 | P155 has no exception, but `merger` and physics versions before 10 never pause | **Open.** Such runs go on, with a mark. The benchmark must keep its step and reach its end, and an old version is asked for to repeat an old run, so a pause would break both |
-| B27 | P51 gives `fields=potential` and `expansion` the run's accuracy | [Fixed in the code](bugs/many-potentials-ignored-the-accuracy.md) for the first. **Open** for `expansion`, a truncated series with no softening, of which only P308 can hold: that fixes every coefficient, so no change of the code can meet P51 too |
+| B25 | P160 says that an old CPU never slows the run, but it gets work if the run needs it | [Fixed in the code](bugs/old-cpu-computed-for-a-copy.md) where the run needs only its copies. [**Open**](bug-three-promises-have-exceptions.md) where it needs its memory: without that server such a run would wait, so only the words could change |
+| B26 | P155 has no exception, but `merger` and physics versions before 10 never pause | [**Open.**](bug-three-promises-have-exceptions.md) Such runs go on, with a mark. The benchmark must keep its step and reach its end, and an old version is asked for to repeat an old run, so a pause would break both |
+| B27 | P51 gives `fields=potential` and `expansion` the run's accuracy | [Fixed in the code](bugs/many-potentials-ignored-the-accuracy.md) for the first. [**Open**](bug-three-promises-have-exceptions.md) for `expansion`, a truncated series with no softening, of which only P308 can hold: that fixes every coefficient, so no change of the code can meet P51 too |
 | B28 | The list of queries that use samples lacked `groups` | Settled. It has them |
 | B29 | The docstring of `tracks` said "newest" for the latest step | Settled. It agrees with P53 |
 | B30 | One guide allowed a server's folder to be restored, and another forbade it | Settled. The second now says that no backup is needed |

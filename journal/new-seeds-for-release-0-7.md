@@ -24,6 +24,17 @@ A seed repeats only with the same code, so each line names its commit.
 
 Of the seeds 5115001 to 5119000, only 5118933 failed, with "the process ended: Killed". It passed 60 s of CPU time on a crowded machine. Without that limit it passes, in 61 s.
 
+## The simulator just before a412eb5d
+
+Seed 5303765 failed with "later-1 is refused, though the disks have room". It was [a bug](bug-old-size-of-a-resting-disk.md), now fixed.
+
+Two more failed at a412eb5d.
+
+| Seed | Message | Cause |
+|---|---|---|
+| 6101084 | "later-1 is refused: the pool no longer has this run's uploaded particles" | The run had waited for room, so the pool ended the upload, as P343 promises. The simulator did not allow for that. It now does, if disks were filled during the upload and a run has waited for room |
+
+| 6104813 | "nothing has destroyed step 3, and yet an alert says: Kept step 3 of run simulated is lost" | [A bug](bugs/step-on-newcomers-was-called-lost.md), now fixed |
 ## The testers' scripts at a8da98fd
 
 Of the 145 scripts that the testers of release 0.6 wrote, 139 showed no bug.
@@ -31,3 +42,10 @@ Of the 145 scripts that the testers of release 0.6 wrote, 139 showed no bug.
 - Four showed bugs that were known to be open: a small cosmological file, half-written inputs, force checks with substeps, and a file for a pool of three with one server down.
 - One could not be staged because of [a new bug](bugs/snapshots-counted-types-that-a-model-lacks.md).
 - One waits for a series' step `since` to expire, and waited in vain. By reading, a series now keeps that step.
+
+## Further seeds and the older scripts at a412eb5d
+
+The seeds 6100001 to 6112000 ran with no options, and the two that failed are listed above.
+
+Of the 141 scripts from earlier releases, 126 passed. Two more passed once their lent servers had `--guest`, and one once its fourth server had a lab of its own, since no lab may now hold half of the votes. Twelve could not stage their case.
+Six of the seven scripts for suspected bugs passed. That of `leave` reported steps with one copy, but the pool had thinned those away. A copy that checks every kept step passed, with 57 of them where release 0.6 keeps 151.

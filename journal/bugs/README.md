@@ -64,6 +64,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A small disk cost steps their second lab, and the status did not say so](small-disk-lost-the-second-lab.md)
 - [Kept steps fill small disks for good](small-disks-stay-full.md)
 - [A thread that spun before its epoch's first commit stopped the run for two minutes](spin-before-the-first-commit.md)
+- [A thread that spun in a new run's first steps stopped it for two minutes](spin-in-the-first-steps.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
 - [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)
 - [Tracks from a kept step got a 404](tracks-denied-a-kept-step.md)
@@ -110,11 +111,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [After a revocation, a step that was thinned out is reported as lost](revocation-lists-a-thinned-step.md)
 - [A revocation promised a checkpoint that the stores had given up](revocation-promised-a-checkpoint-that-was-gone.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](revoke-and-a-waiting-branch.md)
+- [`revoke` accused an honest server that had thinned its history at another moment](revoke-accused-an-honest-server.md)
 - [`revoke` gave a replaced run's pins to its replacement](revoke-pins-a-replacement.md)
 - [Revoking a guest that had gone left its invitation in force](revoked-guest-enrolled-again.md)
 - [One faulty server got sound ones barred](sound-servers-are-barred.md)
 - [Steps that a faulty machine had computed as a guest escaped the doubt](steps-of-a-former-guest-escaped-doubt.md)
 - [A submitter reused a deleted run's ID, and destroyed its snapshots](submitter-reused-a-deleted-runs-id.md)
+- [A repeated seed gave a submitter's new run the answers of its deleted one](repeated-seed-reused-an-id.md)
 - [A submitter took over the name of the operator's run](submitter-took-over-a-name.md)
 - [A submitter's recent steps filled the disks, and the main run waited](submitters-log-filled-the-disks.md)
 - [Submitters' runs raised alerts](submitters-runs-raised-alerts.md)
@@ -194,6 +197,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Removing all seeds at once cut the operator off](all-seeds-removed-at-once.md)
 - [No branch or replay began while the only server of the second machine was leaving](branch-waits-for-a-leaving-server.md)
 - [A deletion prevented the rewriting of a snapshot on which a removal had counted](deletion-undid-what-a-removal-counted-on.md)
+- [`delete` did not notice a skipped snapshot after a thousand others](deletion-missed-the-thousand-and-first-skip.md)
+- [`delete` went ahead when a lost snapshot had not been written again after all](deletion-after-a-vain-mending.md)
+- [No alert came when a deleted run's snapshot lost both copies of a file](deleted-runs-loss-raised-no-alert.md)
 - [During a removal, new epochs voided all inventories](epochs-void-inventories.md)
 - [`leave` succeeded, and a server with a fast clock stayed](fast-server-declined-to-leave.md)
 - [`remove --force` was refused for lack of a majority while all servers were up](forced-removal-behind-a-relief.md)
@@ -203,6 +209,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A second removal during the leader's handover stopped the run](handover-stops-the-run.md)
 - [`leave` succeeded, but its server stayed](leave-confirmed-but-the-server-stayed.md)
 - [`leave NAME` succeeded without leaving the promised copies](leave-without-the-copies.md)
+- [`leave` at the leaving server's own URL reported a failure](leave-through-the-leaver.md)
 - [A new leader gave slices to a server whose removal it was finishing](new-leader-gives-slices-to-a-removed-server.md) (replaced: [departures are committed](../committed-departures.md))
 - [A researcher's pin blocked `remove` for as long as it lasted](pin-blocked-every-removal.md)
 - [A recent step was gone after several removals](recent-step-gone-after-removals.md)
@@ -283,6 +290,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [While a server was away, lost copies of other servers' snapshots were not made again](absent-server-held-up-others-copies.md)
 - [A snapshot's file got a final 404 while its holders were away](absent-snapshot-got-a-404.md)
+- [A snapshot kept its mark of doubt after a recheck had settled that](settled-doubt-stayed-in-snapshots.md)
 - [A branch did not notice that it had lost a snapshot](branch-inherits-the-start-of-a-period.md)
 - [A changed schedule was applied to the past in three more places](changed-schedules-and-the-past.md)
 - [Snapshots in labs behind firewalls could not be fetched](closed-labs-kept-their-snapshots.md)
@@ -371,6 +379,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Large messages were sent several times](large-messages-sent-again.md)
 - [`resume --steps` succeeded, and the run went beyond that step](last-step-overshot.md)
 - [A server under `ulimit -v` ended epoch after epoch](limit-on-address-space-ignored.md)
+- [Under `ulimit -v`, many waiting queries could fail the run](queries-exhausted-a-limited-address-space.md)
+- [A step on servers that were just joining was called lost](step-on-newcomers-was-called-lost.md)
 - [A link whose round trip grew stayed slow for minutes](longer-round-trip-narrows-the-window.md)
 - [A server with a low `--bandwidth` was thrown out for good](low-bandwidth-keeps-a-server-out.md)
 - [The other servers could exceed `--memory` while one was leaving, barred or too slow](memory-while-a-server-leaves.md)
@@ -396,6 +406,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [In `groups`, a compact satellite at rest took its whole host](compact-satellite-took-its-host.md)
+- [`bound` counted a compact passer as part of its host](bound-counted-a-compact-passer.md)
+- [`groups` merged a cored host into its dense satellite](groups-merged-a-cored-host.md)
+- [The quantities `potential` and `energy` lost the wells of two black holes](two-holes-were-one-cloud.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
@@ -420,6 +433,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One track through many kept steps stalled every server](long-track-stalled-the-run.md)
 - [`newest`, and so `export`, gave an old step](newest-was-old.md)
 - [One failed replay failed a series](one-failed-replay-failed-a-series.md)
+- [A series failed for good while the only server with a digest was away](absent-digest-failed-a-series.md)
 - [Orders that came at once passed the limit on series](orders-at-once-passed-the-limit.md)
 - [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
 - [A series that waited for a paused run said that it was computing](paused-series-said-computing.md)
@@ -445,8 +459,10 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
 - [A series of groups that followed one dropped `since`](series-of-groups-dropped-since.md)
 - [A series of pictures of histograms never got a row](series-of-histogram-pictures-hung.md)
+- [A series of pictures was accepted without room, and never became whole](series-of-pictures-lacked-room.md)
 - [A series that was deleted and ordered again kept its old rows](series-ordered-again-kept-its-rows.md)
 - [A series was given out as whole while one server had it](series-was-given-out-with-one-copy.md)
+- [A series never became whole if its file was cut while it was under way](series-stuck-on-a-cut-file.md)
 - [The files of series were not scrubbed](series-were-not-scrubbed.md)
 - [One client's hang-up cut another's download](shared-download-was-cut.md)
 - [Beside a run, a `field` of many points never came](slow-field-never-came.md)
@@ -534,6 +550,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A restored folder certified no host](restored-folder-certified-no-host.md)
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
+- [A revoked token's series stayed if its name got a new token at once](series-outlast-a-replaced-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
 - [`doctor` passed invitations that were revoked or used up](doctor-passed-spent-invitations.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
@@ -550,6 +567,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A revoked server got tokens again under a new name](revoked-server-renames-itself.md)
 - [A revoked server could enrol again under another name](revoked-server-returns-by-its-invitation.md)
 - [A server that was cut off went on serving a revoked token](revoked-token-on-a-cut-off-server.md)
+- [A token that was revoked while the pool had no leader kept its pins](revoked-tokens-pins-stayed.md)
 - [A run that began under a wrong date could not be resumed](run-begun-under-a-wrong-date.md)
 - [A server that started under a wrong date stayed out](start-under-a-wrong-date.md)
 - [A machine that woke from a suspend took its old view for a fresh one](suspend-kept-an-old-view-fresh.md)
@@ -563,6 +581,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The check of IDs held up a file's first step for minutes](check-of-ids-held-up-a-file.md)
 - [A control run had another time step than its encounter](control-run-had-another-step.md)
 - [A cosmological snapshot was evolved as an isolated system](cosmological-input.md)
+- [A satellite on its orbit was refused as cosmological](satellite-was-called-cosmological.md)
 - [Whole files of other codes were refused](files-of-other-codes.md)
 - [A galaxy from a PKDGRAV3 file lost its velocities](galaxy-lost-its-velocities.md)
 - [A large galaxy's heavy centre was missed](heavy-centre-was-not-sampled.md)
@@ -604,6 +623,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
+- [A default time step spoiled a run in an external cusp or sheet](default-step-missed-a-cusp.md)
 - [`export --forces` failed now and then for a large step](export-of-forces-failed-at-random.md)
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
 - [A particle that flew past a tiny external point mass paused a sound run](fly-by-of-a-point-mass-paused-the-run.md)

@@ -8,7 +8,7 @@
 
 **The fix.** A model does not grow in the round in which a heavier one that holds it is first fitted. And in the first round, a compact model away from such a host's middle waits for the host, if it has spread into it.
 
-**The result.** With the fix's first version, one of the 19 was still one group. Its satellite [lies within the host's scale radius](../bug-groups-merge-a-cored-host.md). Twenty new scenes with the distance 4 all had both counts within 2%.
+**The result.** With the fix's first version, one of the 19 was still one group. Its satellite [lies within the host's scale radius](groups-merged-a-cored-host.md). Twenty new scenes with the distance 4 all had both counts within 2%.
 
 **What failed.** With the first rule alone, one scene in 30 went wrong, since the satellite had taken a third of its host in its very first fit.
 

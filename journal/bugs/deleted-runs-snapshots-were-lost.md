@@ -12,4 +12,4 @@ The removal of a server that is down is refused if that server may have the last
 **The test.** `test_a_departure_leaves_two_copies_of_every_file`, `test_a_deleted_runs_files_are_copied_again_after_a_loss` and `test_a_server_that_is_down_is_not_removed_with_the_last_copy_of_a_deleted_runs_file` in tests/cluster/test_snapshots_stay_safe.py.
 
 **The cost.** Every leader asks for the folders every ten seconds, and every departure waits for one listing. A server of 0.6 cannot list a deleted run's files, so they are looked after only once it has been upgraded. At first that silence also held up its `leave` for 20 s and made it fail, which a trial of an upgrade in turn showed. Now only its removal can be refused for that.
-If such a file loses both copies at once, nothing can write it again, and no alert says so.
+If such a file loses both copies at once, nothing can write it again, and [an alert](deleted-runs-loss-raised-no-alert.md) says so.

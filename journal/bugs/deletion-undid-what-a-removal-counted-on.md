@@ -7,7 +7,7 @@
 **The cause.** The handover allowed a removal because the snapshot could be written again, and nothing told `delete` of that. A partner that had been removed was also taken to have handed its files over.
 
 **The fix.** The leader commits a note that names the run, takes the inventory again, and only then calls the removal safe. While the note stands, `delete` refuses the run, or a branch that keeps it hidden, and `--replace` waits.
-The note ends when no departure is under way, and the snapshots are whole or their loss has been noted for mending.
+The note ends when no departure is under way, and the snapshots are whole. At first it [ended too soon](deletion-after-a-vain-mending.md).
 A second note names the servers that may have gone without handing over a deleted run's files, as by `--force`. A partner of those is not removed while it is silent.
 
 **The test.** `test_a_run_stays_until_the_snapshot_that_a_removal_counted_on_is_written_again` and `test_a_forced_removal_gives_up_only_its_own_servers_copy` in tests/cluster/test_last_copies_of_snapshots.py.

@@ -10,4 +10,4 @@
 
 **Test.** The situation `spin-as-an-epoch-opens`, which failed in all four seeds that were run with the code of 0.6. It was not tried on real processes, or with slices that take minutes to load.
 
-**Cost.** During an upgrade, a server of 0.6 that alone loads for long can be told to give up once. A spin in a new run's first three steps still takes two minutes, since no usual pace is known by then.
+**Cost.** During an upgrade, a server of 0.6 that alone loads for long can be told to give up once. [A spin in a new run's first steps](spin-in-the-first-steps.md) has its own entry.

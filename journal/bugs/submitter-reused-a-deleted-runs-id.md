@@ -7,8 +7,8 @@
 **The cause.** The client chooses the ID, and the pool forgets the IDs of deleted runs.
 
 **The fix.** Once the pool has deleted any run, a submitter's ID must be a hash of the submitter's name and a seed in the order. We weighed a list of all deleted IDs. It
-would grow without limit, and would lack the runs that older releases have deleted. A submitter with its own client can still repeat a seed of its own, which can harm
-only the files of a run that it has submitted itself.
+would grow without limit, and would lack the runs that older releases have deleted. A submitter with its own client could still repeat a seed of its own,
+which [was fixed later](repeated-seed-reused-an-id.md).
 
 **The test.** `test_the_id_of_a_deleted_run_is_not_taken_again` in `tests/cluster/test_submitters_own_clients.py`.
 

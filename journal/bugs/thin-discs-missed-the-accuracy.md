@@ -28,5 +28,6 @@ The tolerance is still an estimate and no bound, so a thinner and lighter ring m
 
 **The cost.** A step of `evolve --threads 1` took 1.08 times as long as with version 10 for `merger:n=2e6`, and 1.18 times for the galaxy above with 500,000 particles.
 Each is the fastest of four steps, measured once on a very busy machine. The errors of ordinary inputs have halved.
+On a quiet machine, [all the fixes together](../cost-of-the-fixes-to-0-6.md) made that step of `merger` take 1.38 times as long, so these figures may be too low.
 
 **The test.** `tests/cli/test_thin_discs.py`, all four of whose cases fail with release 0.6. `bench/accuracy.py` has the new workload `thin_disc`.

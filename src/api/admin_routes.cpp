@@ -27,7 +27,23 @@ constexpr std::chrono::milliseconds kLookAgainAfter(50);
 
 HttpResponse done(const std::string& message) { return {.body = nlohmann::json{{"message", message}}.dump()}; }
 
-HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
+// A series knows only its token's name, and the leader deletes it while that name is revoked. So the revocation must
+// stand until all of them have gone.
+void require_name_without_series(const AccessList& access, QueryService& queries, const pb::Command::Note& note) {
+  pb::AccessRecord record;
+  try {
+    record = access.verify(note.value());
+  } catch (const DataError&) {
+    return;  // It is no token.
+  }
+  const bool ends_a_revocation =
+      record.kind() == pb::AccessRecord::TOKEN && !record.revoked() && access.is_revoked(record.kind(), record.name());
+  if (ends_a_revocation && queries.has_series_of(record.name()))
+    throw HttpError(503, "the series of {}'s revoked token are still being deleted", record.name());
+}
+
+HttpResponse run_command(Clock& clock, Node& node, QueryService& queries, const AccessList& access,
+                         const HttpRequest& request) {
   auto command = from_json<pb::Command>(request.body);
   // The order is kept as it was signed, and later versions will hold the pool to all that it says.
   try {
@@ -37,6 +53,7 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   }
   const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
   if (!kind) throw InputError("the body names no command");
+  if (command.has_note()) require_name_without_series(access, queries, command.note());
   spdlog::info("the operator {} asks for {}", request.caller.name, kind->name());
   command.mutable_signed_request()->set_authorization(request.caller.signature);
   command.mutable_signed_request()->set_body(request.body);
@@ -196,10 +213,14 @@ Bytes encode_upload(const SliceRecord& base) {
   return writer.take();
 }
 
-std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries) {
+std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries,
+                                const AccessList& access) {
   return {
       {"POST", kCommandPath, Role::submitter,
-       [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
+       [&clock, &node, &queries, &access](const HttpRequest& request) {
+         return run_command(clock, node, queries, access, request);
+       },
+       kMaxCommandBytes},
       {"GET", kConfigPath, Role::submitter,
        [&clock, &node, &queries](const HttpRequest& request) { return show_config(clock, node, queries, request); }},
       {"POST", kDialBackPath, Role::submitter, dial_back, kMaxCommandBytes},

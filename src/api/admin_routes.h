@@ -29,6 +29,7 @@ constexpr const char* kSlicePath = "/v1/admin/slices";
 constexpr size_t kMaxUploadBytes = 512 << 20;
 Bytes encode_upload(const SliceRecord& base);
 
-std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries);
+std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries,
+                                const AccessList& access);
 
 }  // namespace driftwell

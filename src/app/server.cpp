@@ -286,7 +286,7 @@ class Server {
   }
 
   std::vector<Route> routes() {
-    std::vector<Route> routes = admin_routes(loop_, *node_, store_, queries_);
+    std::vector<Route> routes = admin_routes(loop_, *node_, store_, queries_, credentials_.access());
     routes.push_back({"GET", kMetricsPath, Role::researcher, [this](const HttpRequest&) { return scrape(); }});
     routes.push_back(pin_memory_.route());
     for (Route& route : access_routes(*node_, credentials_, queries_)) routes.push_back(std::move(route));
@@ -307,6 +307,7 @@ class Server {
     http.authenticate = std::bind_front(&Authenticator::authenticate, &authenticator_);
     http.on_answer = std::bind_front(&Metrics::count_answer, &metrics_);
     http.limits = HttpLimits::for_server(usable_memory_bytes(config_), max_open_files());
+    http.limits.threads = max_threads_for_requests();
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
     http.metered_cores = config_.threads * query_config().cpu_share;
     http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};

@@ -64,7 +64,8 @@ void write_record(const RecordOptions& options) {
       [&](const RunFolder& folder) { record = read_record(folder, options); });
   const Json& digests = record.at("digests");
   const auto unknown = std::ranges::count_if(digests, [](const Json& entry) { return entry.at(1).is_null(); });
-  if (unknown > 0) spdlog::warn("no server has the digests of {} of these steps, which are listed as null", unknown);
+  if (unknown > 0)
+    spdlog::warn("no server that answers has the digests of {} of these steps, which are listed as null", unknown);
   for (const char* field : kDoubtFields) {
     if (record.contains(field)) spdlog::warn("{}", record.at(field).at("why").get<std::string>());
   }

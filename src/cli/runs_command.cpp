@@ -112,7 +112,11 @@ struct SnapshotProgress {
 
 SnapshotProgress progress_of_snapshots(RemotePool& pool, RunId run) try {
   const Json listing = Json::parse(pool.request("GET", fmt::format("/v1/runs/{}/snapshots", run_id_text(run))).body);
-  return {listing.at("pending").get<bool>(), listing.value("missing_steps", std::set<uint64_t>())};
+  SnapshotProgress progress{listing.at("pending").get<bool>(), listing.value("missing_steps", std::set<uint64_t>())};
+  // That list may be cut short, and a snapshot that has just been skipped comes last.
+  if (const Json last = listing.value("last_missing_step", Json()); last.is_number())
+    progress.missing.insert(last.get<uint64_t>());
+  return progress;
 } catch (const InputError&) {
   return {};  // It has been replaced or deleted meanwhile. Any other refusal also meets the deletion.
 }
@@ -143,7 +147,8 @@ void check_that_none_went_missing(RemotePool& pool, const ListedRun& run, const 
   std::erase_if(missing, [&](uint64_t step) { return before.at(run.id).contains(step); });
   if (missing.empty()) return;
   throw Error(
-      "run {} was not deleted, since {} of its snapshots were skipped or went missing meanwhile, from step {} on. "
+      "run {} was not deleted, since at least {} of its snapshots were skipped or went missing meanwhile, "
+      "among them that of step {}. "
       "`driftwell status` says why. Export the steps that you need, and then delete it again",
       run.name, missing.size(), *missing.begin());
 }

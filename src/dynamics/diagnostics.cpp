@@ -121,10 +121,23 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
       if (length_squared > 0) sharpest = std::max(sharpest, squared(part.acceleration) / length_squared);
     }
   };
+  const auto judge_cusp = [&](const ExternalPotential& term) {
+    for (size_t i = 0; i < end - begin; ++i) {
+      const double x = field.position[0][i], y = field.position[1][i], z = field.position[2][i];
+      const double size = core_of(term) + std::sqrt(x * x + y * y + z * z);
+      const double of_a_fall = 2 * physics.G * term.parameters[0] / size;  // A faster particle hardly feels the cusp.
+      const double sharpness = std::min(squared_speed(i), of_a_fall) / (kExternalLengthOverRadius * size * size);
+      sharpest = std::max(sharpest, sharpness * sharpness);
+    }
+  };
   judge(field, INFINITY, false);
   for (const ExternalPotential& term : physics.external.terms()) {
-    if (physics.version >= kFirstVersionThatSeesCores && core_of(term) < std::ranges::max(physics.softening))
+    if (physics.version < kFirstVersionThatSeesCores) break;
+    if (core_of(term) < std::ranges::max(physics.softening)) {
       judge(ExternalField(with_only(physics, term), particles, begin, end), core_of(term), can_be_flown_past(term));
+    } else if (has_cusp(term)) {
+      judge_cusp(term);
+    }
   }
   return sharpest * sharpness_unit * sharpness_unit;
 }

@@ -29,6 +29,12 @@ double core_of(const ExternalPotential& term);
 inline bool can_be_flown_past(const ExternalPotential& term) {
   return term.kind != ExternalPotential::Kind::miyamoto_nagai;
 }
+// A cusp's pull turns round at its centre, so each passage errs in proportion to the step, whatever the softening is.
+// A particle that has fallen in may therefore move no farther in a step than on a circle, whose radius is its distance
+// plus the cusp's scale.
+inline bool has_cusp(const ExternalPotential& term) {
+  return term.kind == ExternalPotential::Kind::nfw || term.kind == ExternalPotential::Kind::hernquist;
+}
 Physics with_only(Physics physics, const ExternalPotential& term);
 
 // The same values for the particles in [begin, end), which must be at most kMaxParticles long. Element 0 of each array

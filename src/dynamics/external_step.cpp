@@ -72,6 +72,23 @@ double least_step_between(const Physics& physics, double innermost, double outer
   return step;
 }
 
+double step_through_cusp(const Physics& physics, const ExternalPotential& term, double start, double reached) {
+  if (!has_cusp(term)) return INFINITY;
+  const Physics alone = with_only(physics, term);
+  const double squared_speed =
+      2 * (external_force(alone, {start, 0, 0}).potential - external_force(alone, {reached, 0, 0}).potential);
+  const double size = core_of(term) + reached;
+  return squared_speed > 0 ? advised_time_step(kExternalLengthOverRadius * size, squared_speed / size) : INFINITY;
+}
+
+// A flattened logarithmic potential is a sheet that every orbit crosses. It pulls hardest at the sheet's own thickness.
+double step_through_sheet(const ExternalPotential& term, double reached) {
+  if (term.kind != ExternalPotential::Kind::logarithmic) return INFINITY;
+  const double speed = term.parameters[0], flattening = std::min(term.parameters[2], term.parameters[3]);
+  const double thickness = flattening * (core_of(term) + reached);
+  return flattening < 1 && thickness > 0 ? advised_time_step(thickness, speed * speed / (2 * thickness)) : INFINITY;
+}
+
 }  // namespace
 
 // The force in a sharp core has no useful bound, so such a term counts only as far in as particles are likely to get.
@@ -89,11 +106,13 @@ double external_time_step(const Physics& physics, const ExtendedBody& body) {
   Physics smooth = physics;
   smooth.external = {};
   for (const ExternalPotential& term : physics.external.terms()) {
+    step = std::min(step, step_through_sheet(term, reached));
     if (core_of(term) < softening) {
       step = std::min(step, least_step_between(with_only(physics, term), reached, outermost, core_of(term),
                                                can_be_flown_past(term) ? std::function(squared_speed_at) : nullptr));
     } else {
       smooth.external.add(term);
+      step = std::min(step, step_through_cusp(physics, term, length(start), reached));
     }
   }
   return std::min(step, least_step_between(smooth, innermost, outermost, softening));

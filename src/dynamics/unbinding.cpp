@@ -156,10 +156,6 @@ Core first_nucleus_of(const Grid& grid, const Particles& particles, const Core& 
   return nucleus;
 }
 
-double mass_of(const Particles& particles) {
-  return std::accumulate(particles.mass.begin(), particles.mass.end(), 0.0);
-}
-
 // One pass from all the particles to those that stay bound.
 class Unbinding {
  public:
@@ -320,6 +316,10 @@ bool include_most_of(const BoundSystem& system, const Particles& particles) {
 }
 
 }  // namespace
+
+double mass_of(const Particles& particles) {
+  return std::accumulate(particles.mass.begin(), particles.mass.end(), 0.0);
+}
 
 Vector bulk_velocity(const Grid& grid, const Particles& particles) {
   const double mass = mass_of(particles);

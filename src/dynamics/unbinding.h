@@ -32,6 +32,8 @@ using RoundRunner = std::function<void(size_t particles, const std::function<voi
 BoundSystem unbind(const Physics& physics, const Particles& particles, const std::optional<Vector>& anchor,
                    const RoundRunner& run);
 
+double mass_of(const Particles& particles);
+
 // That of the centre of mass. The particles must have some mass.
 Vector bulk_velocity(const Grid& grid, const Particles& particles);
 

@@ -136,7 +136,7 @@ bool is_in_physical_equilibrium(const SnapshotHeader& header, double hubble, dou
 }
 
 // For a file whose header has lost its cosmology, or never had a place for one.
-std::optional<std::string> sign_in_particles_alone(const SnapshotHeader& header, double hubble, double G,
+std::optional<std::string> sign_in_particles_alone(const SnapshotHeader& header, double hubble, const Physics& physics,
                                                    const InputExtent& extent,
                                                    std::span<const Survey::Specimen> specimens) {
   const bool may_be_scale_factor = header.cosmology.redshift
@@ -149,13 +149,13 @@ std::optional<std::string> sign_in_particles_alone(const SnapshotHeader& header,
     from_origin = std::max({from_origin, extent.low[axis], -extent.high[axis]});
   }
   const double rate = hubble_rate(header, hubble),
-               omega = extent.total_mass / std::pow(side, 3) / critical_density(hubble, G);
+               omega = extent.total_mass / std::pow(side, 3) / critical_density(hubble, physics.G);
   if (omega > kLeastOmega && omega < kMostOmega && fills_cube(side, extent, specimens) &&
       !shrinks_at(-rate, specimens)) {
     return "its particles fill a cube at about the critical density, and do not expand";
   }
-  // An isolated system may shrink at this rate too, but nobody puts it far from the origin.
-  if (from_origin > side && shrinks_at(rate, specimens)) {
+  // An isolated system may shrink at this rate too, but it lies far from the origin only to orbit a potential there.
+  if (physics.external.empty() && from_origin > side && shrinks_at(rate, specimens)) {
     return "it lies far from the origin, its time may be a scale factor, and its velocities lack the Hubble flow";
   }
   return std::nullopt;
@@ -174,7 +174,7 @@ bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& exte
          (cosmology.omega_matter > 0 || (cosmology.redshift && header.box_size > 0));
 }
 
-std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, double G,
+std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, const Physics& physics,
                                              const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
   const Cosmology& cosmology = header.cosmology;
   if (header.provenance || cosmology.is_comoving == false) return std::nullopt;
@@ -189,7 +189,7 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
   const double hubble = kHubblePerSecond * units.time_s();
   if (has_redshift && time_is_scale_factor) {
     // DICE gives an isolated galaxy such a time, and no box.
-    if (header.box_size == 0 && is_in_physical_equilibrium(header, hubble, G, specimens)) return std::nullopt;
+    if (header.box_size == 0 && is_in_physical_equilibrium(header, hubble, physics.G, specimens)) return std::nullopt;
     return fmt::format("its time is the scale factor at its redshift of {:g}", redshift);
   }
   if ((cosmology.is_comoving || has_redshift || time_is_scale_factor || cosmology.omega_matter > 0) &&
@@ -200,7 +200,8 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
       extent.total_mass > kLeastOmega && extent.total_mass < kMostOmega && fills_cube(1, extent, specimens)) {
     return "its particles fill Tipsy's unit box at about the critical density";
   }
-  if (!may_be_cut_from_a_box(header, extent)) return sign_in_particles_alone(header, hubble, G, extent, specimens);
+  if (!may_be_cut_from_a_box(header, extent))
+    return sign_in_particles_alone(header, hubble, physics, extent, specimens);
   if (wraps_round_box(header.box_size, extent, specimens)) {
     return fmt::format("it was cut across the edge of its periodic box of {:g}", header.box_size);
   }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "formats/survey.h"
+#include "world/physics.h"
 
 namespace driftwell {
 
@@ -15,7 +16,7 @@ namespace driftwell {
 bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& extent);
 
 // What shows that the snapshot is cosmological, as a clause for a message. Nothing if it is taken to be isolated.
-std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, double G,
+std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, const Physics& physics,
                                              const InputExtent& extent, std::span<const Survey::Specimen> specimens);
 
 }  // namespace driftwell

@@ -23,7 +23,7 @@ inline std::string mark_of_results(Doubt doubt) {
   return doubt == Doubt::none ? "" : name_of(doubt) + std::string(": It was computed from a file that had this mark.");
 }
 
-// Gives one of Driftwell's own snapshots this mark in place of any other. Throws DataError.
+// Gives one of Driftwell's own snapshots this mark in place of any other, or none if it is empty. Throws DataError.
 void mark_snapshot(const std::filesystem::path& path, const std::string& mark);
 
 }  // namespace driftwell

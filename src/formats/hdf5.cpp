@@ -249,9 +249,14 @@ std::string read_text(const Handle& object, const std::string& name) {
   return text.substr(0, text.find('\0'));
 }
 
-void write_text(const Handle& object, const std::string& name, const std::string& text) {
+void remove_attribute(const Handle& object, const std::string& name) {
   const LibraryTurn turn;
   if (has_attribute(object, name)) checked(H5Adelete(object.id(), name.c_str()));
+}
+
+void write_text(const Handle& object, const std::string& name, const std::string& text) {
+  const LibraryTurn turn;
+  remove_attribute(object, name);
   const Handle type(H5Tcopy(H5T_C_S1));
   checked(H5Tset_size(type.id(), text.size() + 1));
   const Handle space(H5Screate(H5S_SCALAR));

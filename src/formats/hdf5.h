@@ -66,6 +66,7 @@ bool has_attribute(const Handle& object, const std::string& name);
 std::string read_text(const Handle& object, const std::string& name);
 // It replaces any attribute of that name.
 void write_text(const Handle& object, const std::string& name, const std::string& text);
+void remove_attribute(const Handle& object, const std::string& name);  // If it exists.
 
 // A dataset with one row for each particle. With one column it has one dimension.
 class Table {

@@ -219,7 +219,7 @@ Inspection inspect(const ParticleSource& reader, const std::string& ic, const Ph
 
 void require_isolated(const std::string& ic, const SnapshotHeader& header, const InputExtent& extent, Survey& survey,
                       InitialConditions& initial) {
-  if (const auto sign = sign_of_cosmology(header, initial.units, initial.physics.G, extent, survey.specimens())) {
+  if (const auto sign = sign_of_cosmology(header, initial.units, initial.physics, extent, survey.specimens())) {
     throw InputError(
         "{}: it is a cosmological snapshot ({}), and Driftwell has no expansion and no periodic box; pass "
         "--cosmological-as-isolated to take its comoving coordinates and velocities as physical ones",

@@ -50,7 +50,9 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
 }
 
 void write_doubt(const hdf5::Handle& file, const std::string& doubt) {
-  hdf5::write_text(hdf5::open_child(file, kGroup), kDoubtAttribute, doubt);
+  const hdf5::Handle group = hdf5::open_child(file, kGroup);
+  if (doubt.empty()) return hdf5::remove_attribute(group, kDoubtAttribute);
+  hdf5::write_text(group, kDoubtAttribute, doubt);
 }
 
 void mark_snapshot(const std::filesystem::path& path, const std::string& mark) {

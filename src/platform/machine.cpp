@@ -1,6 +1,7 @@
 #include "platform/machine.h"
 
 #include <malloc.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -30,6 +31,16 @@ uint64_t limit_on_address_space() {
   ::getrlimit(RLIMIT_AS, &all);
   ::getrlimit(RLIMIT_DATA, &data);
   return std::min(all.rlim_cur, data.rlim_cur);
+}
+
+// Each thread's stack counts whole against the address space.
+uint64_t bytes_of_a_stack() {
+  size_t bytes = 8 << 20;
+  pthread_attr_t defaults;
+  if (::pthread_getattr_default_np(&defaults) != 0) return bytes;
+  ::pthread_attr_getstacksize(&defaults, &bytes);
+  ::pthread_attr_destroy(&defaults);
+  return bytes;
 }
 
 // Grows the heap ahead of its use, which costs no memory, and asks for huge pages there. Most kernels give them only to
@@ -62,11 +73,18 @@ uint64_t physical_memory_bytes() { return static_cast<uint64_t>(::sysconf(_SC_PH
 
 uint64_t available_memory_bytes() { return std::min(physical_memory_bytes(), read_group_limits().memory_bytes); }
 
-// Each thread's stack counts whole against the address space. An idle server has about 24 threads.
-uint64_t memory_bytes_for_this_process() {
-  constexpr uint64_t kStackBytes = 8 << 20, kThreadsBesideComputing = 48;
+size_t max_threads_for_requests() {
+  constexpr uint64_t kShareOfAddressSpace = 8, kLeastThreads = 24;
   const uint64_t limit = limit_on_address_space();
-  const uint64_t stacks = (kThreadsBesideComputing + 2 * uint64_t{available_cores()}) * kStackBytes;
+  return limit == RLIM_INFINITY ? SIZE_MAX : std::max(limit / kShareOfAddressSpace / bytes_of_a_stack(), kLeastThreads);
+}
+
+uint64_t memory_bytes_for_this_process() {
+  constexpr uint64_t kOtherThreads = 32;  // An idle server has about 24.
+  const uint64_t limit = limit_on_address_space();
+  if (limit == RLIM_INFINITY) return available_memory_bytes();
+  const uint64_t threads = kOtherThreads + max_threads_for_requests() + 2 * uint64_t{available_cores()};
+  const uint64_t stacks = threads * bytes_of_a_stack();
   return std::min(available_memory_bytes(), limit - std::min(stacks, limit / 4 * 3));
 }
 
@@ -121,7 +139,10 @@ void tune_process(unsigned threads) {
   constexpr int kKeepFreeBytes = 1 << 30;
   ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, kKeepFreeBytes);
-  ::mallopt(M_ARENA_MAX, static_cast<int>(threads));
+  // Each further arena reserves address space in pieces of 64 MiB, which the others cannot use.
+  constexpr uint64_t kAddressSpaceForAnArena = 1 << 30;
+  const uint64_t arenas = std::max<uint64_t>(limit_on_address_space() / kAddressSpaceForAnArena, 1);
+  ::mallopt(M_ARENA_MAX, static_cast<int>(std::min<uint64_t>(arenas, threads)));
   // Under a limit, that could leave no room for the threads' stacks.
   if (limit_on_address_space() == RLIM_INFINITY) put_heap_on_huge_pages(kKeepFreeBytes - kKeepFreeBytes / 16);
 }

@@ -206,6 +206,10 @@ void QueryService::update(std::shared_ptr<const PoolView> view) {
 
 void QueryService::require_current() { parts_->commands.require_current(); }
 
+bool QueryService::has_series_of(const std::string& owner) {
+  return parts_->series && parts_->series->has_any_of(owner);
+}
+
 void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }

@@ -64,6 +64,9 @@ class QueryService {
   // loop.
   void require_current();
 
+  // Whether the pool has a series of this token. Blocks, and throws a 503 unless a majority answers. Not on the loop.
+  bool has_series_of(const std::string& owner);
+
   // Drops the digests that this server has stored, which it then fetches again.
   void forget_digests();
 

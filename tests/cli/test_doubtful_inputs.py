@@ -117,6 +117,13 @@ def test_a_halo_that_was_cut_out_with_no_cosmology_in_its_header(evolve, refused
     evolve(written(25_000, cut.velocity), 0, *PHYSICS)
 
 
+def test_a_satellite_that_shrinks_on_its_orbit_in_an_external_potential_needs_no_flag(evolve, tmp_path):
+    dwarf = evolve("plummer:n=4000,mass=0.01,radius=2", 0).snapshot()
+    squeezed = Snapshot.of(dwarf.position + (300, 0, 0), dwarf.velocity - 0.5 * dwarf.position, dwarf.mass)
+    path = write_hdf5(tmp_path / "in", squeezed[np.linalg.norm(dwarf.position, axis=1) < 10], time=0.15)
+    assert evolve(path, 1, *PHYSICS, "--external", "nfw:mass=80,scale=16").lines[-1]["step"] == 1
+
+
 @pytest.mark.parametrize("side", [5000, 50_000])
 def test_a_tipsy_box_in_kiloparsecs(side, rng, evolve, refused, tmp_path):
     position, mass = rng.uniform(-side / 2, side / 2, (2000, 3)), 8.3e-9 * side**3 / 2000

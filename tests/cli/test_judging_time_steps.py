@@ -43,6 +43,14 @@ def test_a_default_step_allows_for_external_potentials(ic, external, end, evolve
     assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.01)
 
 
+@pytest.mark.parametrize("ic", ["plummer:n=200,mass=1e-3,radius=3", "collapse:n=200,mass=0.01,radius=3"])
+def test_the_default_step_resolves_a_fall_through_an_external_cusp(ic, evolve):
+    bulge = "--external", "hernquist:mass=1,scale=0.5"
+    dt = evolve(ic, 1, *bulge).lines[1]["time"]
+    result = evolve(ic, int(np.ceil(0.3 / dt)), *bulge)
+    assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.02)
+
+
 def test_a_core_smaller_than_the_softening_sets_the_default_and_the_advised_step(evolve):
     ic, *core = "plummer:n=30,radius=1", "--softening", 0.5, "--external", "plummer:mass=100,scale=0.01"
     result = evolve(ic, 5000, *core)
@@ -73,6 +81,12 @@ def test_the_default_step_resolves_a_thin_external_disc(evolve):
     result = evolve("plummer:n=300,seed=1", 3000, "--external", "miyamoto-nagai:mass=10,a=3,b=0.01",
                     "--external", "nfw:mass=1000,scale=16")
     assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.01)
+
+
+def test_the_default_step_resolves_a_flattened_logarithmic_potential(evolve):
+    result = evolve("plummer:n=300,mass=1,radius=1", 10_000, "--external", "logarithmic:speed=220,core=0.1,qz=0.02")
+    assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"],
+                                                       abs=0.02 * result.lines[-1]["kinetic"])
 
 
 def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve):

@@ -1,5 +1,8 @@
 """The digests of old steps survive damage to running servers' files, and the removal of a server that is down."""
 
+import json
+import signal
+
 import pytest
 
 from support.program import wait_until
@@ -40,3 +43,33 @@ def test_a_server_that_is_down_is_not_removed_with_the_last_digests(labs):
         file_of(labs, name).unlink()
     done = labs.operate("remove", "c", check=False)
     assert done.returncode != 0 and "digests" in done.stderr
+
+
+def test_a_series_and_a_replay_wait_for_the_only_server_with_their_digest(labs):
+    def post(path):
+        return wait_until(lambda: (answer := labs.request("a", path, b"")).status not in (429, 503) and answer, path)
+
+    assert 3 not in [commit["step"] for commit in get_json(labs, "/v1/history")["commits"]]
+    absent = labs.servers.pop("c")
+    absent.kill()
+    for name in "ab":
+        file_of(labs, name).unlink()
+    series = "/v1/series/" + json.loads(post("/v1/series?query=sums&from=3&to=3").body)["id"]
+    for path, body in (series, None), ("/v1/steps/3/replay", b""):
+        refusal = wait_until(lambda: b"digest" in (answer := labs.request("a", path, body)).body and answer, "an error")
+        assert refusal.status == 503, refusal.body
+    labs.servers["c"] = absent
+    absent.start()
+    assert get_json(labs, series)["steps"] == [3]
+
+
+def test_a_replay_is_refused_for_good_if_every_server_lacks_its_digest(labs):
+    for server in labs.servers.values():  # Otherwise one could fetch its file again before the others have lost theirs.
+        server.signal(signal.SIGSTOP)
+    for name in "abc":
+        file_of(labs, name).unlink()
+    for server in labs.servers.values():
+        server.signal(signal.SIGCONT)
+    path = "/v1/steps/3/replay"
+    refusal = wait_until(lambda: (answer := labs.request("a", path, b"")).status != 503 and answer, "an error")
+    assert refusal.status == 409 and b"no server has the digest" in refusal.body

@@ -68,3 +68,12 @@ def test_a_pin_on_the_last_step_of_a_series_does_not_hold_up_a_removal(tmp_path)
         wait_until(lambda: labs.request("a", "/v1/steps/50/replay?seconds=3600", b"").status in (200, 202), "the pin")
         wait_until(lambda: labs.request_succeeds("a", "/v1/steps/50"), "the replay")
         driftwell("remove", "--pool", labs.pool, "c", timeout_s=60)
+
+
+def test_a_server_is_told_to_leave_at_its_own_url(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", *IC, "--steps", 10)
+        wait_for_step(labs, 10)
+        leaver = labs.servers[max(set(labs.servers) - {status_of(labs)["leader"]})]
+        driftwell("leave", leaver.name, "--pool", leaver.url, env={"DRIFTWELL_KEY": str(labs.pool)})
+        assert leaver.wait() == 0

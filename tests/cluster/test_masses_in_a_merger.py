@@ -65,3 +65,14 @@ def test_two_nuclei_in_one_halo_keep_their_ids(start_pool):
         assert groups.ids.tolist() == [1, 2]
         for galaxy, centre in enumerate(groups.centres, 1):
             assert centre == pytest.approx(step.centres(galaxy=galaxy, count=1).centres[0], abs=2)
+
+
+def test_the_heavier_group_holds_the_debris_of_its_partner(start_pool):
+    model = ("encounter:n=6000,seed=11,2.separation=70,2.mass_factor=0.7,2.pericentre=15,2.eccentricity=0.7,"
+             "2.inclination=120")
+    pool = start_pool("--ic", model, "--substeps", 60, "--steps", 16, "--keep-every", 1, "--servers", 2, "--stay")
+    run = client.connect(pool.servers[0].url, pool.token, progress=False)
+    for step in map(run.wait, (15, 16)):
+        masses = step.groups(min_count=200).masses
+        assert masses[0] == pytest.approx(step.bound(not_group=2).mass, rel=0.03)
+        assert step.sums(group=[1, 2]).mass == pytest.approx(masses.sum()), "no particle is in both"

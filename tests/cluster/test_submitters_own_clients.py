@@ -1,5 +1,6 @@
 """The pool checks for itself what the command line checks for a submitter."""
 
+import hashlib
 import re
 import struct
 import time
@@ -33,6 +34,30 @@ def test_the_id_of_a_deleted_run_is_not_taken_again(runs):
     runs.wait_for("mine")
     ada.run("submit", "--branch", 1, "--run", "mine", "--name", "branch", "--steps", 2)
     runs.wait_for("branch")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_seed_gives_no_second_run_the_same_id(runs, is_replaced):
+    def submit(seed, model):
+        run_id = int.from_bytes(hashlib.sha256(f"driftwell run ada {seed}".encode()).digest()[:8], "little")
+        run = dict(ada.settings_like("first"), id=str(run_id), name="mine", model=model)
+        return ada.order(submit={"run": run}, expected_settings={"id": str(seed)}).status
+
+    ada = Submitter(runs, "ada")
+    seed = int(time.time()) << 32
+    assert submit(seed, "plummer:n=200") == 200
+    first = runs.wait_for("mine")["id"]
+    assert runs.get("mine", "steps/2/sums")["count"] == 200
+    ada.run("submit", "--ic", "plummer:n=200", "--name", "trial", "--steps", 1,
+            *(["--replace", "--run", "mine"] if is_replaced else []))
+    runs.wait_for("trial")
+    for run in first, "trial":  # The second deletion makes the pool forget the first.
+        ada.run("delete", run)
+    time.sleep(3)
+    assert submit(seed, "plummer:n=300") == 409
+    assert submit(seed + 1, "plummer:n=300") == 200
+    runs.wait_for("mine")
+    assert runs.get("mine", "steps/2/sums")["count"] == 300
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])
@@ -100,6 +125,7 @@ def test_the_operators_run_with_such_slices_fails_too_and_the_next_has_its_turn(
     runs.wait_for("next")
     mine = runs.listed()["mine"]
     assert mine["step"] is None and "duplicate particle ID 2" in mine["failure"]
+    assert [runs.ask("mine", f"steps/{name}/sums").status for name in ("latest", "newest")] == [409, 409]
 
 
 def test_a_slice_takes_no_memory_for_the_particles_that_it_claims(runs):

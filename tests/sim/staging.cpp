@@ -97,6 +97,17 @@ class Stage : Actors {
     advance(run_, 20);
   }
 
+  // Newcomers get both copies of some slices of a kept step at once. No inventory may call that step lost.
+  void take_inventory_as_servers_join() {
+    advance(run_, 1);
+    world.timeline.run(world.timeline.chance.between(0s, 1s));
+    for (size_t i = world.scenario.members; i < world.hosts.size(); ++i) {
+      world.hosts[i].wanted = true;
+      world.hosts[i].start();
+    }
+    advance(run_, 8);
+  }
+
   // The two disks that are left have room for only some of the lost copies. Repair must not fill them.
   void lose_server_among_crowded_disks() {
     constexpr double kAtFirst = 0.7, kFull = 0.85;
@@ -895,10 +906,28 @@ class Stage : Actors {
     if (slice == plan->slices.end()) return;
     Host& host = *std::ranges::find(world.hosts, slice->owner, &Host::id);
     const Instant began = world.timeline.now();
+    const uint64_t shown = referee.shown();
+    const Duration allowance = is_voter(referee.config(), host.id) ? 5s : 2s;
     host.set_hang(Queue::compute, Runtime::Hang::spinning);
     require(world.timeline.run(30s, [&] { return run_.end() > 10; }), "a spin holds up the first steps for {:.0f} s",
             seconds(world.timeline.now() - began));
+    const Duration gap = referee.longest_gap(shown), bound = 2 * referee.longest_gap(referee.shown() - 4) + allowance;
+    require(gap < bound, "a gap of {:.1f} s passes its bound of {:.1f} s", seconds(gap), seconds(bound));
     host.set_hang(Queue::compute, Runtime::Hang::none);
+  }
+
+  void spin_in_a_side_runs_first_step() {
+    advance(run_, 8);
+    admin.focus_on(nullptr);
+    const RunRecord& side = submit_side_run(0.5);
+    require(world.timeline.run(150s, [&] { return side.end() > 0; }), "a side run does not begin");
+    HostSet holders = Autopsy(world).holders_of_a_slice(side.id(), {side.end() - 1});
+    holders.erase(leader().id);
+    if (holders.empty()) return;
+    Host& host = *std::ranges::find(world.hosts, *holders.begin(), &Host::id);
+    for (size_t i = 0; i < kSideQueues; ++i) host.set_hang(side_queue(i), Runtime::Hang::spinning);
+    require(world.timeline.run(30s, [&] { return side.end() > 5; }), "a spin holds up the first steps");
+    for (size_t i = 0; i < kSideQueues; ++i) host.set_hang(side_queue(i), Runtime::Hang::none);
   }
 
   void pause_a_worker() {
@@ -1850,6 +1879,7 @@ const std::map<std::string, Situation>& situations() {
       {"ceaseless-commands",
        {&Stage::change_runs_amid_commands, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"spin-in-a-first-step", {&Stage::spin_in_a_first_step, keep_true_time}},
+      {"spin-in-a-side-runs-first-step", {&Stage::spin_in_a_side_runs_first_step, keep_true_time}},
       {"spin-as-an-epoch-opens", {&Stage::spin_as_an_epoch_opens, keep_true_time}},
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
@@ -1876,6 +1906,14 @@ const std::map<std::string, Situation>& situations() {
       {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},
       {"spoiled-tail", {&Stage::return_with_a_spoiled_tail}},
       {"two-digests", {&Stage::return_with_another_digest}},
+      {"inventory-as-servers-join",
+       {&Stage::take_inventory_as_servers_join,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 2, 7);
+          scramble_every_step(scenario);
+          scenario.between_labs = 30ms;
+          scenario.timing.inventory_every = {};
+        }}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"checkpoint-given-up",
        {&Stage::revoke_after_a_checkpoint_was_given_up,

@@ -31,3 +31,19 @@ def host_with(rng, count, mass, scale, distance):
     host, (positions, velocities, masses) = plummer(rng, 4000, 1, 3), plummer(rng, count, mass, scale)
     placed = positions + (distance, 0, 0), velocities + (0, distance / (distance**2 + 9) ** 0.75, 0), masses
     return map(np.concatenate, zip(host, placed))
+
+
+def kuzmin_disc(rng, count):
+    radii, angles = np.sqrt((1 - rng.uniform(0, 0.9, count)) ** -2 - 1), rng.uniform(0, 2 * np.pi, count)
+    speeds = 0.9 * radii / (1 + radii**2) ** 0.75
+    warmth = np.hypot(0.1 * speeds, 0.15 / (1 + radii**2) ** 0.4)
+    positions = np.c_[radii * np.cos(angles), radii * np.sin(angles), rng.normal(0, 0.1, count)]
+    rotation = np.c_[-speeds * np.sin(angles), speeds * np.cos(angles), np.zeros(count)]
+    return positions, rotation + rng.normal(size=(count, 3)) * warmth[:, None], np.full(count, 1 / count)
+
+
+def disc_with(rng, count, scale, distance):
+    """A disc of 6,000 particles, with which a satellite of so many more circles."""
+    disc, (positions, velocities, masses) = kuzmin_disc(rng, 6000), plummer(rng, count, count / 6000, scale)
+    placed = positions + (distance, 0, 0), velocities + (0, 0.9 * distance / (1 + distance**2) ** 0.75, 0), masses
+    return map(np.concatenate, zip(disc, placed))

@@ -52,11 +52,21 @@ enum class Source { commit, record };
 using Claims = std::map<std::pair<uint64_t, Source>, uint64_t>;
 constexpr uint64_t kNoCommit = 0;
 
-// Of what follows from the world alone. A branch shows its parent's energies for its first step, if it still has them.
-uint64_t checksum_of(const pb::Commit& commit, const pb::Run& run) {
+// Where the run or an ancestor has branched, a server shows the parent's energies only until it has thinned them out.
+std::set<uint64_t> partings_of(const pb::ClusterConfig& config, const pb::Run& run) {
+  std::set<uint64_t> steps;
+  for (const pb::Run* each : lineage_of(config, run)) {
+    steps.erase(steps.upper_bound(each->first_step()), steps.end());
+    steps.insert(each->first_step());
+  }
+  return steps;
+}
+
+// Of what follows from the world alone.
+uint64_t checksum_of(const pb::Commit& commit, const std::set<uint64_t>& partings) {
   pb::Commit measured;
   *measured.mutable_tally() = commit.tally();
-  if (commit.step() != run.first_step()) {
+  if (!partings.contains(commit.step())) {
     measured.set_kinetic(commit.kinetic());
     measured.set_potential(commit.potential());
     *measured.mutable_momentum() = commit.momentum();
@@ -67,6 +77,7 @@ uint64_t checksum_of(const pb::Commit& commit, const pb::Run& run) {
 
 Claims fetch_claims(const HttpClient& client, const pb::ClusterConfig& config, const pb::Run& run) {
   const std::string path = run_path(run_id_text(run.id()));
+  const std::set<uint64_t> partings = partings_of(config, run);
   Claims claims;
   uint64_t end = 0;
   for (bool has_more = true; has_more;) {
@@ -74,7 +85,7 @@ Claims fetch_claims(const HttpClient& client, const pb::ClusterConfig& config, c
     const auto page =
         parse<pb::HistoryPage>(fetch(client, fmt::format("{}/history?format=protobuf&from={}", path, end)));
     for (const pb::Commit& commit : page.commits()) {
-      claims[{commit.step(), Source::commit}] = checksum_of(commit, run);
+      claims[{commit.step(), Source::commit}] = checksum_of(commit, partings);
       end = std::max(end, commit.step() + 1);
     }
     has_more = page.commits_size() > kFewCommits && claims.size() < kMaxDigestsFromAll;

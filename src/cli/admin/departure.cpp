@@ -69,6 +69,9 @@ void name_process(RemotePool& pool, pb::Command& order) {
 
 void send_away(RemotePool& pool, pb::Command order) {
   pool.order_after_earlier_orders(order);  // Only once, or a repetition could remove a server that has joined again.
+  // The server that takes the order may be the one that goes, and may end before it has answered.
+  for (const pb::ClusterConfig config = pool.config_about(0); const pb::MemberEntry& member : config.members())
+    pool.also_try({member.server().url()});
   name_process(pool, order);
   std::chrono::steady_clock::time_point patient_until;
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {

@@ -13,6 +13,7 @@
 #include "cli/local/run_folder.h"
 #include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/spent_seeds.h"
 #include "cluster/retention/storage_params.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -296,7 +297,7 @@ void RemotePool::order_after_earlier_orders(pb::Command& command) {
 }
 
 void RemotePool::choose_id(pb::Run& run) {
-  seed_of_id_ = run.id();
+  seed_of_id_ = dated_seed(std::time(nullptr), static_cast<uint32_t>(run.id()));
   if (!submitter().empty()) run.set_id(id_from_seed(submitter(), seed_of_id_));
 }
 

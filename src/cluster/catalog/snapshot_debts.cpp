@@ -35,7 +35,7 @@ std::string note_of_ids(const std::set<uint64_t>& ids) {
   return note;
 }
 
-bool departure_relies_on(const pb::ClusterConfig& config, const pb::Run& run) {
+bool has_snapshot_debt(const pb::ClusterConfig& config, const pb::Run& run) {
   const std::set<uint64_t> owing = ids_in_note(config, kOwingRunsNote);
   return std::ranges::any_of(runs_that_go_with(config, run), [&](RunId id) { return owing.contains(id); });
 }

@@ -9,8 +9,8 @@
 
 namespace driftwell {
 
-// The runs of which a departure was allowed only because a snapshot can be written again. Their deletion would end
-// that.
+// The runs that lack a snapshot which the pool has undertaken to write again, because a departure counted on that, or
+// because a mending has ended without it. Their deletion would make the loss final.
 constexpr const char* kOwingRunsNote = "snapshot_owing_runs";
 // The servers that may have gone without handing over their files of deleted runs.
 constexpr const char* kUnsettledServersNote = "snapshot_unsettled_servers";
@@ -24,7 +24,7 @@ std::set<uint64_t> ids_in_note(const pb::ClusterConfig& config, const char* key)
 std::string note_of_ids(const std::set<uint64_t>& ids);
 
 // Whether the run, or a hidden ancestor that may go with it, is in kOwingRunsNote.
-bool departure_relies_on(const pb::ClusterConfig& config, const pb::Run& run);
+bool has_snapshot_debt(const pb::ClusterConfig& config, const pb::Run& run);
 // Whether a lost snapshot of one of those is being written again.
 bool mending_relies_on(const pb::ClusterConfig& config, const pb::Run& run);
 

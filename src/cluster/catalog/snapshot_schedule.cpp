@@ -106,7 +106,7 @@ bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run) {
 }
 
 bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
-  return mending_relies_on(config, run) || departure_relies_on(config, run) ||
+  return mending_relies_on(config, run) || has_snapshot_debt(config, run) ||
          (has_snapshots(run) && next_due(config, run) < history_of(histories, run.id()).end());
 }
 

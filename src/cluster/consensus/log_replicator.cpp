@@ -156,6 +156,11 @@ bool LogReplicator::is_settled() const {
   return !amended_ && !(in_flight_ && in_flight_->amends) && stored_version(run_) == committed_version(run_);
 }
 
+bool LogReplicator::is_tree_growing() const {
+  const auto is_new = [&](const auto& entry) { return !committed_plan_->parents.contains(entry.first); };
+  return in_flight_ && committed_plan_ && std::ranges::any_of(in_flight_->plan->parents, is_new);
+}
+
 bool LogReplicator::may_release(ServerId server) const {
   return has_caught_up(server) && committed_plan_ &&
          may_leave_tree(draft_, ids_of(participants_), ids_of(committed_plan_->parents), server);

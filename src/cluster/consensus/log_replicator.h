@@ -72,6 +72,8 @@ class LogReplicator {
   Step committed_end(RunId run) const { return committed_ends_.contains(run) ? committed_ends_.at(run) : Step{}; }
   std::optional<Step> newest_shown() const;
   const Plan* committed_plan() const { return committed_plan_.get(); }
+  // Whether the append under way goes to a server that the committed plan lacks.
+  bool is_tree_growing() const;
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
   // Whether the server may be taken out of the participants while the epoch goes on.
   bool may_release(ServerId server) const;

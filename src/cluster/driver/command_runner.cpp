@@ -16,6 +16,7 @@
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/spent_seeds.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
@@ -181,9 +182,11 @@ void CommandRunner::describe_absence(pb::Reply& reply) const {
 // Makes a submitter's order say whose run it adds. Returns why the order is refused, or nothing.
 std::string CommandRunner::hold_to_limits(pb::Command& command) const try {
   if (!command.has_signed_request() || !(is_order_about_a_run(command) || command.has_expect_run())) return "";
-  const std::string submitter = context_.signatures.read_order(command.signed_request()).submitter();
+  const Order order = context_.signatures.read_order(command.signed_request());
+  const std::string submitter = order.submitter();
   if (submitter.empty()) return "";
   std::string why = objection_to_order(lead_.config(), metadata_.histories(), submitter, command);
+  if (why.empty()) why = objection_to_seed(lead_.config(), order);
   // Only an operator can make a submission void before it has come.
   if (command.has_delete_run() && !find_run(lead_.config(), command.run())) command.clear_signed_request();
   if (!why.empty() || !(command.has_submit() || command.has_expect_run())) return why;
@@ -247,6 +250,11 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
   const auto is_of_a_token = [](const auto& entry) { return entry.first.first == pb::AccessRecord::TOKEN; };
   if (rebuilds && std::ranges::all_of(records_in(lead_.config(), context_.signatures), is_of_a_token))
     end_older_checkpoints(*replicator.amend().mutable_retention(), lead_.epoch()->storage->inputs());
+  if (is_revocation && record->kind() == pb::AccessRecord::TOKEN) {
+    pb::Command release;
+    release.mutable_unpin()->set_owner(record->name());
+    amend(release);
+  }
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
   if (!rebuilds) return accept();
 
@@ -319,14 +327,18 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
         return refuse("the order does not name the run's number");
       if (run && !run->hidden() && !command.force() && owes_snapshots(lead_.config(), inputs.histories, *run)) {
         // Waiting may not help with that, so `driftwell delete` must not take it for snapshots that are due.
-        if (departure_relies_on(lead_.config(), *run) && !mending_relies_on(lead_.config(), *run)) {
+        if (has_snapshot_debt(lead_.config(), *run) && !mending_relies_on(lead_.config(), *run)) {
           return refuse(
-              fmt::format("a server's departure counts on writing a snapshot of run {} again. Bring absent "
-                          "servers back or finish their removal, and try again; or give the snapshot up with --force",
+              fmt::format("a snapshot of run {} has yet to be written again. Bring absent servers back or remove them, "
+                          "see the alerts of `driftwell status`, and try again; or give the snapshot up with --force",
                           run->name()));
         }
         return refuse(
             fmt::format("run {} {}; wait for them, or give them up with --force", run->name(), kSnapshotsAreDue));
+      }
+      if (run && !run->submitter().empty() && !run->submission().authorization().empty()) {
+        const Order submission = context_.signatures.read_order(run->submission());
+        note_spent_seed(replicator.amend(), submission);
       }
       pb::Reply reply = delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
       Deletions(lead_.config(), context_.signatures).forget_in(replicator.amend());

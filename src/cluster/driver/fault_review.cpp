@@ -174,16 +174,16 @@ bool FaultReview::may_have_an_only_copy(ServerId server) const {
 }
 
 // The runs whose steps under way have passed their usual time by `limit`, and may be waiting for this server.
-std::vector<RunId> FaultReview::runs_held_up(ServerId server, Duration limit) const {
+std::vector<RunId> FaultReview::runs_held_up(ServerId server, Duration limit, bool may_guess_pace) const {
+  const StepPace active = may_guess_pace ? step_pace_.of_active_run().or_provisional() : step_pace_.of_active_run();
   const Instant now = context_.now();
   std::vector<RunId> runs;
   for (const auto& [run, stint] : lead_.epoch()->stints) {
     const StepCoordinator* steps = stint.coordinator.get();
-    const bool is_held_up =
-        stint.number == 0U
-            ? lead_.steps_under_way() && step_pace_.of_active_run().overdue(now) - overwork_.delay(now, server) >= limit
-            : steps && find_run(lead_.config(), run) && !steps->failing() && !steps->quiet() &&
-                  pace_of(stint).overdue(now) >= limit;
+    const bool is_held_up = stint.number == 0U
+                                ? lead_.steps_under_way() && active.overdue(now) - overwork_.delay(now, server) >= limit
+                                : steps && find_run(lead_.config(), run) && !steps->failing() && !steps->quiet() &&
+                                      pace_of(stint).overdue(now) >= limit;
     if (is_held_up) runs.push_back(run);
   }
   return runs;
@@ -202,7 +202,10 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
   });
   const Duration limit = server == context_.self ? health::kLeaderBlockedTimeouts * timeout : timeout;
   if (!lead_.is_running() || blocked < limit) return;
-  const std::vector<RunId> held_up = runs_held_up(server, limit);
+  // A provisional pace may be far too short, so it ends at most one epoch of a run.
+  const RunId active = lead_.epoch()->run;
+  const bool is_first_spin = last_spin_.first != active || last_spin_.second == lead_.number();
+  const std::vector<RunId> held_up = runs_held_up(server, limit, report.is_spinning() && is_first_spin);
   if (held_up.empty()) return;
   if (last_blocked_.size() > std::max<size_t>(1, participants.size() / health::kRelievedUpToOneIn)) return;
   // If leaving out one server has not led to a stored step, leaving out the next will hardly do better.
@@ -211,6 +214,7 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
   if (std::ranges::none_of(held_up, [&](RunId run) { return would_fit_without(run, {server}); })) return;
   context_.event("blocked server told to give up");
   told_to_give_up_in_ = lead_.number();
+  if (report.is_spinning()) last_spin_ = {active, lead_.number()};
   pb::Datagram datagram;
   datagram.set_give_up(lead_.number().value);
   context_.notify(server, datagram);

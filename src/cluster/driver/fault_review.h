@@ -37,7 +37,7 @@ class FaultReview {
   bool has_advanced() const;
   bool would_fit_without(RunId run, std::set<ServerId> servers) const;
   bool may_have_an_only_copy(ServerId server) const;
-  std::vector<RunId> runs_held_up(ServerId server, Duration limit) const;
+  std::vector<RunId> runs_held_up(ServerId server, Duration limit, bool may_guess_pace) const;
   bool lacks_cpu(ServerId server) const;
   void overflow(const std::string& server, uint64_t count, const Stint& stint);
 
@@ -51,6 +51,7 @@ class FaultReview {
   SlowLinks& slow_links_;
   const PoolPace& step_pace_;
   Overwork overwork_;
+  std::pair<RunId, Epoch> last_spin_{};      // For which a server was told to give up.
   bool has_relieved_in_vain_ = false;        // No step has been stored since the last relief for delays.
   std::optional<Epoch> told_to_give_up_in_;  // Until a later epoch has stored a step.
   Instant fills_are_slow_until_{};

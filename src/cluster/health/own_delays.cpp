@@ -29,7 +29,9 @@ void OwnDelays::report_slow_link(const VoterState::Following& following) {
 // Only the leader knows whether the steps wait for this server alone, and whether the others can do without it.
 void OwnDelays::report_block(const VoterState::Following& following) {
   const Duration computed = progress_watch_.longest_spin();
-  const bool is_spinning = step_pace_.usual() && computed > *step_pace_.usual() + context_.options.timing.suspicion / 2;
+  const std::optional<Duration> usual =
+      step_pace_.is_set_by_side_runs() ? step_pace_.usual() : step_pace_.of_active_run().or_provisional().usual();
+  const bool is_spinning = usual && computed > *usual + context_.options.timing.suspicion / 2;
   const Duration spun = is_spinning ? computed : Duration{};
   const Duration blocked = std::max(progress_watch_.longest_block(), spun);
   if (blocked < times(health::kReportDelayAfter, context_.suspicion_timeout)) return;

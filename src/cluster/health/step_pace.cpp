@@ -25,6 +25,7 @@ void StepPace::observe(const History& history, Instant now) {
     if (const Duration interval = checked(commit->interval_s()); interval > Duration{}) intervals.push_back(interval);
   }
   usual_.reset();
+  longest_ = intervals.empty() ? std::nullopt : std::optional(std::ranges::max(intervals));
   if (intervals.size() < health::kMinStepsForPace) return;
   longest_recent_ = std::max(intervals.back(), intervals[intervals.size() - 2]);
   const auto middle = intervals.begin() + std::ssize(intervals) / 2;
@@ -38,6 +39,12 @@ void StepPace::observe(const History& history, Instant now) {
     const Duration overwork = std::max(checked(commit->costs().slowest_busy_s()) - *usual_, Duration{});
     longest_recent_unexplained_ = std::max(longest_recent_unexplained_, checked(commit->interval_s()) - overwork);
   }
+}
+
+StepPace StepPace::or_provisional() const {
+  StepPace pace = *this;
+  if (!usual_) pace.usual_ = longest_;
+  return pace;
 }
 
 bool StepPace::is_kept_waiting(Instant now, Instant since, Duration overwork) const {

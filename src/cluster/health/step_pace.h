@@ -24,11 +24,14 @@ class StepPace {
   bool is_kept_waiting(Instant now, Instant since, Duration overwork) const;
   // By how much the step under way has passed the usual time. It is not positive while that is unknown.
   Duration overdue(Instant now) const { return usual_ ? now - last_commit_ - *usual_ : Duration{}; }
+  // The same pace, but while there are too few steps for a usual one, the longest so far stands in for it.
+  StepPace or_provisional() const;
 
  private:
   Step end_;
   Instant last_commit_{};
   std::optional<Duration> usual_;
+  std::optional<Duration> longest_;
   Duration longest_recent_{};
   Duration longest_recent_unexplained_{};
 };

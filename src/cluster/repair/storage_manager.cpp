@@ -145,6 +145,8 @@ void StorageManager::tick(bool stepping) {
   }
   if (inventory_) return;
   note_servers();
+  // The leader's log has the step of that append already, and an inventory would not ask all of its holders.
+  if (replicator.is_tree_growing()) return;
   const auto awaits_copies = [&](const Hold& hold) {
     // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
     if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;

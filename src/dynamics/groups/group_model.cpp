@@ -311,7 +311,7 @@ bool GroupModel::may_hold(const Body& body) const {
   const double kinetic =
       std::min(squared_distance(body.velocity, velocity), squared_distance(body.velocity, of_whole)) / 2;
   return squared_radius <= reach * reach && kinetic < -kDepthMargin * potentials.front() &&
-         kinetic < -kDepthMargin * potential_at(std::sqrt(squared_radius));
+         kinetic < -kDepthMargin * potential_at(std::max(std::sqrt(squared_radius) - heavy_radius, 0.0));
 }
 
 double GroupModel::density_at(const Body& body) const {
@@ -429,6 +429,18 @@ GroupModel shape_of(double G, std::span<const Body> bodies, const Vector& centre
   std::vector<uint32_t> all(bodies.size());
   std::iota(all.begin(), all.end(), 0);
   return shape_of(G, bodies, all, centre);
+}
+
+double radius_of_heavy_bodies(std::span<const Body> bodies, const Vector& centre) {
+  constexpr double kLeastShare = 0.1;  // Of the heaviest. The margin of depth covers lighter ones.
+  const std::vector<double> masses = masses_of(bodies);
+  if (!is_dominated(masses)) return 0;
+  const double least = kLeastShare * std::ranges::max(masses);
+  double squared_radius = 0;
+  for (const Body& body : bodies) {
+    if (body.mass >= least) squared_radius = std::max(squared_radius, squared_distance(body.position, centre));
+  }
+  return std::sqrt(squared_radius);
 }
 
 void sharpen_frame(std::span<const Body> members, GroupModel& group) {

@@ -46,6 +46,8 @@ struct GroupModel {
   double edge = INFINITY;  // It leaves the particles above this energy to its rivals.
   // The velocity of its centre of mass, less `velocity`, if that is known. It may hold what is bound in either frame.
   Vector drift{};
+  // If a few bodies have most of the mass, they lie within this radius. The potential may be deepest anywhere in it.
+  double heavy_radius = 0;
 
   double potential_at(double radius) const;
   double energy_of(const Body& body) const;
@@ -69,6 +71,8 @@ struct Contender {
   GroupModel model;
   // The same group in a reference step, and those that have since merged into it. Empty if it has formed later.
   std::vector<GroupModel> ancestors;
+  // It merges with the first of its contest, which may take all that this one does not bind.
+  bool is_partner = false;
 };
 
 // The index of the contender to which a body belongs, or their number if it belongs to none. If several may hold it,
@@ -85,6 +89,9 @@ Body turned_about(const GroupModel& host, const GroupModel& group, double turns)
 
 // A model of all these bodies about `centre`, without densities. They must have some mass.
 GroupModel shape_of(double G, std::span<const Body> bodies, const Vector& centre);
+
+// How far from `centre` the few bodies lie that have most of the mass. It is 0 if there are no such bodies.
+double radius_of_heavy_bodies(std::span<const Body> bodies, const Vector& centre);
 
 // Takes the centre and the velocity from a denser sample of the members in and about the core, if it has enough.
 void sharpen_frame(std::span<const Body> members, GroupModel& group);

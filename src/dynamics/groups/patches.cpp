@@ -48,20 +48,21 @@ double squared_frequency(const GroupModel& host, double radius) {
          (2 * kStep * radius * radius);
 }
 
-// Whether half of the members, or enough for a nucleus, lie within the Jacobi radius for that squared frequency.
-bool withstands(double G, const GroupModel& group, std::span<const Body> members, double tide) {
+// For that squared frequency. There is none unless it holds half of the members, or enough for a nucleus.
+std::optional<double> jacobi_radius(double G, const GroupModel& group, std::span<const Body> members, double tide) {
   std::vector<std::pair<double, double>> shells;
   for (const Body& body : members)
     shells.emplace_back(std::sqrt(squared_distance(body.position, group.centre)), body.mass);
   std::ranges::sort(shells);
   const size_t fewest = std::min(kFewestInANucleus, members.size() / 2);
   double within = 0;
+  std::optional<double> widest;
   for (size_t k = 0; k < shells.size(); ++k) {
     const auto [radius, mass] = shells[k];
     within += mass;
-    if (k >= fewest && G * within >= kDensityAtJacobiRadius * tide * radius * radius * radius) return true;
+    if (k >= fewest && G * within >= kDensityAtJacobiRadius * tide * radius * radius * radius) widest = radius;
   }
-  return false;
+  return widest;
 }
 
 }  // namespace
@@ -111,7 +112,34 @@ bool is_patch(double G, const GroupModel& group, std::span<const Body> members, 
     const double distance = std::sqrt(squared_distance(group.centre, other.model.centre));
     if (other.model.mass > group.mass && distance > 0) tide = std::max(tide, squared_frequency(other.model, distance));
   }
-  return !withstands(G, group, members, tide) && is_flat(group, members);
+  return !jacobi_radius(G, group, members, tide) && is_flat(group, members);
+}
+
+bool Skirt::is_the_hosts(std::span<const double> masses) const {
+  constexpr double kMostOverTheHost = 1.5;
+  return masses.front() - mass_within < kMostOverTheHost * mean_on_orbit(masses);
+}
+
+std::optional<Skirt> find_skirt(double G, const GroupModel& group, std::span<const Body> members,
+                                const GroupModel& host) {
+  const double distance = std::sqrt(squared_distance(group.centre, host.centre));
+  if (!(distance > 0)) return std::nullopt;
+  const std::optional<double> radius = jacobi_radius(G, group, members, squared_frequency(host, distance));
+  // Windows of half the distance just touch each other.
+  if (!radius || !(*radius > 0 && *radius < distance / 2)) return std::nullopt;
+  Skirt skirt{*radius, 0, windows_to_compare(host, group)};
+  skirt.windows.radius = distance / 2;
+  skirt.windows.speed = std::sqrt(-2 * group.potentials.front());
+  std::vector<Body> beyond;
+  for (const Body& body : members) {
+    if (std::sqrt(squared_distance(body.position, group.centre)) > *radius) {
+      beyond.push_back(body);
+    } else {
+      skirt.mass_within += body.mass;
+    }
+  }
+  if (effective_count(masses_of(beyond)) < kFewestInANucleus || !is_flat(group, beyond)) return std::nullopt;
+  return skirt;
 }
 
 }  // namespace driftwell

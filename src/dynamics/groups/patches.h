@@ -5,6 +5,7 @@
 // These are pure functions. They give the same bits on every machine, if their input comes in the same order.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -40,5 +41,18 @@ bool is_flat(const GroupModel& group, std::span<const Body> members);
 
 // Whether the group is flat, and no part of it withstands the tide of one of the `others`. It must have members.
 bool is_patch(double G, const GroupModel& group, std::span<const Body> members, std::span<const Contender> others);
+
+// A true satellite that moves with its host's disc has a patch of that disc about it.
+struct Skirt {
+  double jacobi_radius = 0;  // It begins here.
+  double mass_within = 0;
+  Windows windows;  // The first holds the satellite, and the inner part of the skirt.
+
+  // Whether there is about as much all along the orbit, given the mass in each window. Else it is the satellite's own.
+  bool is_the_hosts(std::span<const double> masses) const;
+};
+// Returns nothing unless many of the members lie beyond the Jacobi radius, and those are flat.
+std::optional<Skirt> find_skirt(double G, const GroupModel& group, std::span<const Body> members,
+                                const GroupModel& host);
 
 }  // namespace driftwell

@@ -27,6 +27,7 @@ struct HttpLimits {
   size_t requests_of_researchers = http_params::kMaxRequestsOfResearchers;
   uint64_t bytes_of_caller = UINT64_MAX;
   uint64_t bytes_of_researchers = UINT64_MAX;
+  size_t threads = SIZE_MAX;  // For handlers and streams that block. Each of the two priorities gets half.
 };
 
 class CallerLimits : public std::enable_shared_from_this<CallerLimits> {

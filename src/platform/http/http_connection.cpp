@@ -520,6 +520,9 @@ void HttpConnection::handle() {
   if (route.async_handler && !exchange.sender.covers_body) {
     return run_async_handler(route, std::move(exchange.request), make_responder());
   }
+  if (exchange.sender.caller.role < Role::administrator && jobs_of_caller().is_crowded()) {
+    return send(as_refusal(error_response(429, "this server has no thread for another request; wait, or ask another")));
+  }
   start_job([&route, request = std::move(exchange.request), covers_body = exchange.sender.covers_body,
              knows_chunks = exchange.parser.get().version() >= 11, budget = exchange.budget,
              responder = make_responder()]() mutable {
@@ -536,12 +539,15 @@ Responder HttpConnection::make_responder() {
   return [answer](HttpResponse response) { answer->give(std::move(response)); };
 }
 
+BlockingJobs& HttpConnection::jobs_of_caller() {
+  const bool has_priority =
+      exchange_->sender.caller.role >= Role::researcher && services_.meter.is_lightly_used(payer());
+  return has_priority ? services_.ordinary_jobs : services_.low_priority_jobs;
+}
+
 void HttpConnection::start_job(std::function<void()> job) {
   try {
-    const bool has_priority =
-        exchange_->sender.caller.role >= Role::researcher && services_.meter.is_lightly_used(payer());
-    BlockingJobs& jobs = has_priority ? services_.ordinary_jobs : services_.low_priority_jobs;
-    jobs.start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
+    jobs_of_caller().start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for a request: {}", error.what());
     close();

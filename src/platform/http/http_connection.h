@@ -23,8 +23,8 @@ struct HttpServices {
   const std::shared_ptr<CallerLimits> limits;
   const std::shared_ptr<HttpInbox> inbox;
   RunningMeter meter;
-  BlockingJobs ordinary_jobs{};
-  BlockingJobs low_priority_jobs{http_params::kRequestNiceness};
+  BlockingJobs ordinary_jobs{config.limits.threads / 2};
+  BlockingJobs low_priority_jobs{config.limits.threads / 2, http_params::kRequestNiceness};
 };
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
@@ -96,6 +96,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void handle();
   Responder make_responder();
+  BlockingJobs& jobs_of_caller();
   void start_job(std::function<void()> job);
 
   HttpResponse as_refusal(HttpResponse response) const;  // Adds the route's headers for a refusal.

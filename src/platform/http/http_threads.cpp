@@ -28,13 +28,18 @@ BlockingJobs::~BlockingJobs() {
 
 void BlockingJobs::start(std::function<void()> job) {
   std::unique_lock lock(mutex_);
-  if (jobs_.size() == free_threads_) {
+  if (jobs_.size() >= free_threads_ && busy_threads_ + free_threads_ < max_threads_) {
     threads_.push_back(std::async(std::launch::async, [this] { work(); }));
     ++free_threads_;
   }
   jobs_.push_back(std::move(job));
   lock.unlock();
   has_work_.notify_one();
+}
+
+bool BlockingJobs::is_crowded() {
+  const std::lock_guard lock(mutex_);
+  return busy_threads_ + jobs_.size() >= max_threads_ - max_threads_ / http_params::kOperatorShareOfThreads;
 }
 
 void BlockingJobs::work() {
@@ -47,10 +52,12 @@ void BlockingJobs::work() {
     if (jobs_.empty()) return;
     std::function<void()> job = std::move(jobs_.front());
     jobs_.pop_front();
+    ++busy_threads_;
     lock.unlock();
     job();
     job = nullptr;  // It may hold memory and reservations.
     lock.lock();
+    --busy_threads_;
     ++free_threads_;
   }
 }

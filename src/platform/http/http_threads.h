@@ -25,27 +25,31 @@ class HttpInbox {
   boost::asio::io_context* context_;
 };
 
-// Runs each job at once on a thread that it may block. Threads are started when none is free, and end after a while
-// without work. The limit on requests in progress is what bounds their number. Used on the server's thread.
+// Runs each job on a thread that it may block. Threads are started when none is free, and end after a while without
+// work. A job waits only if `max_threads` are busy. Used on the server's thread.
 class BlockingJobs {
  public:
   // A higher `niceness` makes its threads give way to the process's others.
-  explicit BlockingJobs(int niceness = 0) : niceness_(niceness) {}
+  explicit BlockingJobs(size_t max_threads, int niceness = 0) : max_threads_(max_threads), niceness_(niceness) {}
   // Waits for the jobs that are running.
   ~BlockingJobs();
 
   // Throws std::system_error if the system has no thread to give.
   void start(std::function<void()> job);
+  // Whether no more than the operators' part of the threads is left.
+  bool is_crowded();
   // Frees what is left of the threads that have ended.
   void reap();
 
  private:
   void work();
 
+  const size_t max_threads_;
   const int niceness_;
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<std::function<void()>> jobs_;  // There is a free thread for each.
+  std::deque<std::function<void()>> jobs_;  // There is a free thread for each, unless no more may be started.
+  size_t busy_threads_ = 0;
   size_t free_threads_ = 0;
   bool stopping_ = false;
   std::list<std::future<void>> threads_;  // Destroying one waits for its thread.

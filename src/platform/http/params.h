@@ -44,6 +44,8 @@ constexpr size_t kMaxRequestsOfCaller = 256;
 constexpr size_t kMaxRequestsOfResearchers = 3 * kMaxRequestsOfCaller;
 // Researchers' requests may take one part in so many of the files that the process may have open.
 constexpr size_t kRequestShareOfFiles = 4;
+// If the threads for requests are limited, one part in so many of them is kept for operators.
+constexpr size_t kOperatorShareOfThreads = 4;
 // Answers may take this part of the server's memory, and one caller's may take this part of that. So may the bodies of
 // requests. With 4 GiB that is 64 MiB for each token, which holds two of the largest pictures.
 constexpr uint64_t kBufferShareOfMemory = 16;

@@ -46,7 +46,8 @@ void check_record(const AccessList& access, const pb::Command& command, const pb
 // Until the pool has deleted a run, it lists every ID that was ever used.
 void check_id_of_run(const std::string& submitter, const pb::Command& command, const pb::ClusterConfig& config) {
   const RunId id = command.submit().run().id();
-  if (config.deletions().empty() || id == id_from_seed(submitter, command.expected_settings().id())) return;
+  const uint64_t seed = command.expected_settings().id();
+  if (config.deletions().empty() || (seed != 0 && id == id_from_seed(submitter, seed))) return;
   throw DataError(
       "the run's ID may be that of a deleted run, since it does not follow from a seed; submit with this "
       "version of driftwell");

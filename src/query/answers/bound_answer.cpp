@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <unordered_set>
 
 #include "dynamics/groups/passers.h"
 #include "dynamics/unbinding.h"
@@ -34,25 +33,17 @@ constexpr size_t kStrays = 2;
 // enough particles in the sample to give its mass to 5%.
 constexpr int kMaxSearchesBehind = 3;
 constexpr size_t kFewestBehind = 400;
+constexpr int kMaxPassers = 4;  // Each costs several unbindings.
 
 // What is bound in one sample.
 struct System : BoundSystem {
   uint64_t sample_count = 0;
   bool is_from_zoom = false;
+  bool is_from_cube = false;
+
+  // With another system of the same sample.
+  void replace_by(BoundSystem&& other) { BoundSystem::operator=(std::move(other)); }
 };
-
-double mass_of(const Particles& particles) {
-  return std::accumulate(particles.mass.begin(), particles.mass.end(), 0.0);
-}
-
-Particles without_members(const Particles& sample, const System& system) {
-  const std::unordered_set<uint64_t> members(system.members.id.begin(), system.members.id.end());
-  Particles rest;
-  for (size_t i = 0; i < sample.size(); ++i) {
-    if (!members.contains(sample.id[i])) rest.push_back(sample.get(i));
-  }
-  return rest;
-}
 
 RoundRunner runner_of(StepReader& reader) {
   return [&reader](size_t particles, const auto& round) { reader.compute(kItemsInForce * particles, round); };
@@ -122,7 +113,7 @@ class BoundSearch {
       if (system.mass >= kLowestEstimate * estimate.mass) ++measured;
       if (system.mass > best.mass) best = std::move(system);
     }
-    return undisturbed(heaviest_behind(std::move(best)));
+    return without_passers(undisturbed(heaviest_behind(std::move(best))));
   }
 
  private:
@@ -164,7 +155,19 @@ class BoundSearch {
     System again = unbind(reader_, without_members(sample_.particles, intruder), std::nullopt);
     again.sample_count = sample_.particles.size();
     if (is_precise(again) && again.mass > best.mass) best = std::move(again);
-    return {with_own_nucleus(reader_.physics(), best, intruder, runner_of(reader_)), best.sample_count};
+    best.replace_by(with_own_nucleus(reader_.physics(), best, intruder, runner_of(reader_)));
+    return best;
+  }
+
+  System without_passers(System best) const {
+    Particles rest = best.is_from_cube ? best.members : sample_.particles;
+    for (int passer = 0; passer < kMaxPassers; ++passer) {
+      std::optional<PassingPair> pair = find_passing_pair(reader_.physics(), best, rest, runner_of(reader_));
+      if (!pair) break;
+      best.replace_by(std::move(pair->heavier));
+      rest = without_members(rest, pair->lighter);
+    }
+    return best;
   }
 
   // Of a system that was found in the sample of the whole selection.
@@ -190,7 +193,9 @@ class BoundSearch {
     }
     const pb::Selection cube = within_cube(selection_, estimate.centre, half_width);
     const WeightedSample sample = draw_weighted_sample(reader_, cube, count_types(reader_, cube), count);
-    return unbind(reader_, sample.particles, estimate.centre);
+    System system = unbind(reader_, sample.particles, estimate.centre);
+    system.is_from_cube = true;
+    return system;
   }
 
   StepReader& reader_;

@@ -1,6 +1,7 @@
 #include "query/answers/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -36,6 +37,13 @@ std::shared_ptr<OpenFile> OpenFile::make_nameless(const std::filesystem::path& f
   auto file = std::make_shared<OpenFile>(path, Access::append);
   std::filesystem::remove(path);
   return file;
+}
+
+bool OpenFile::is_at(const std::filesystem::path& path) const {
+  struct stat opened = {};
+  struct stat named = {};
+  return fstat(descriptor_, &opened) == 0 && stat(path.c_str(), &named) == 0 && opened.st_dev == named.st_dev &&
+         opened.st_ino == named.st_ino && static_cast<uint64_t>(named.st_size) == size_;
 }
 
 void OpenFile::append(ByteView bytes) {

@@ -20,6 +20,8 @@ class OpenFile {
   ~OpenFile();
 
   uint64_t size() const { return size_; }
+  // Whether `path` names this very file, and nobody else has changed its size.
+  bool is_at(const std::filesystem::path& path) const;
   void append(ByteView bytes);
   // Any thread.
   Bytes read(uint64_t offset, size_t size) const;

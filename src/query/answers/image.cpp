@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <memory>
 #include <vector>
 
 #include "base/give_way.h"
@@ -97,9 +98,14 @@ Bytes render_png(std::span<const uint8_t> colours, size_t width, const Palette& 
   std::array<png_color, kColours> entries;
   for (size_t i = 0; i < kColours; ++i) entries[i] = {palette[3 * i], palette[3 * i + 1], palette[3 * i + 2]};
 
-  png_structp writer = png_create_write_struct(PNG_LIBPNG_VER_STRING, nullptr, nullptr, nullptr);
-  png_infop info = png_create_info_struct(writer);
-  DW_CHECK(info != nullptr);  // Here and below, libpng can fail only for lack of memory, and then aborts.
+  // libpng can fail here only for lack of memory. It would abort if this function returned.
+  const auto fail = [](png_structp, png_const_charp) { throw std::bad_alloc(); };
+  png_structp writer = nullptr;
+  png_infop info = nullptr;
+  const std::shared_ptr<void> clean_up(nullptr, [&](void*) { png_destroy_write_struct(&writer, &info); });
+  writer = png_create_write_struct(PNG_LIBPNG_VER_STRING, nullptr, fail, nullptr);
+  info = png_create_info_struct(writer);
+  if (info == nullptr) throw std::bad_alloc();
   png_set_write_fn(writer, &file, append, [](png_structp) {});
   png_set_IHDR(writer, info, width, height, 8, PNG_COLOR_TYPE_PALETTE, PNG_INTERLACE_NONE, PNG_COMPRESSION_TYPE_DEFAULT,
                PNG_FILTER_TYPE_DEFAULT);
@@ -112,7 +118,6 @@ Bytes render_png(std::span<const uint8_t> colours, size_t width, const Palette& 
     png_write_row(writer, &colours[row * width]);
   }
   png_write_end(writer, nullptr);
-  png_destroy_write_struct(&writer, &info);
   return file;
 }
 

@@ -23,6 +23,8 @@ using namespace std::chrono_literals;
 
 // The first tree is planned from a sample of this size. A run that is no larger gets a leaf for each particle.
 constexpr double kSampleCount = 16384;
+// So does a family of up to so many, such as black holes, which the sample would miss.
+constexpr uint64_t kMostInASmallFamily = 1024;
 constexpr size_t kMostSampledInLeaf = 6;
 // A leaf's roughness is the share of the potential that depends on how its mass is arranged. Errors are about a tenth
 // of it. Leaves are split down to the first value, and a model that stays above the second is refused.
@@ -43,6 +45,7 @@ constexpr Duration kRememberedFor = 5min;
 struct Family {
   pb::Selection selection;
   uint8_t any_type = 0;
+  uint64_t count = 0;
   double mass = 0;
   pb::Census census;
   std::optional<CensusTree> tree;  // Empty until the census has been taken.
@@ -63,13 +66,15 @@ std::vector<Family> plan_families(StepReader& reader) {
     Family& family = by_softening[physics.softening[type]];
     family.selection.set_types(family.selection.types() | 1U << type);
     family.any_type = type;
+    family.count += types.count(type);
     family.mass += types.mass(type);
   }
-  const double share = kSampleCount / static_cast<double>(reader.commit().tally().count());
+  const auto total = static_cast<double>(reader.commit().tally().count());
   std::vector<Family> families;
   for (const auto& entry : by_softening) {
     if (entry.second.mass == 0) continue;
     Family& family = families.emplace_back(entry.second);
+    const double share = family.count <= kMostInASmallFamily ? 1 : kSampleCount / total;
     pb::Selection thinned = family.selection;
     thin(thinned, share);
     const Particles sample = std::move(reader.pick_each({&thinned, 1}, positions_only()).front());

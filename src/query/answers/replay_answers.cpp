@@ -71,7 +71,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   parameters.finish();
   const Step step = parse_step(request.captures.at("step"));
   const RunId run = view_of_committed_step(pool, pool.run, step).selected;
-  const std::optional<Digest> recorded = digests.find(run, step, 1).front();
+  const std::optional<Digest> recorded = digests.find_for_sure(run, step);
   if (!recorded) {
     throw HttpError(409,
                     "no server has the digest of step {}, so a replay could not be checked; /v1/record lists the "

@@ -142,7 +142,13 @@ void SnapshotLook::add(const PoolView& view, const SnapshotListing& listing) {
       if (servers.size() == 1 && is_final) lone_receipt_ = {view.selected, step};
     }
   }
-  if (!is_deleted) {
+  if (is_deleted) {
+    for (const auto& [step, files] : listing.files) {
+      if (steps.contains(step)) continue;
+      has_remains_ = true;
+      if (has_lost_a_file(files, listing.excused)) hopeless_remains_ = {view.selected, step};
+    }
+  } else {
     // One that is still being written is counted when it is done.
     if (is_pending(view, view.run())) steps.erase(next_due(*view.config, view.run()));
     for (const Step step : written_steps(view, view.run())) steps.insert(step);
@@ -154,6 +160,13 @@ void SnapshotLook::add(const PoolView& view, const SnapshotListing& listing) {
 }
 
 bool SnapshotLook::has_missed_a_snapshot() const { return SnapshotCensus(seen_).add_those_missed(noted_); }
+
+std::optional<std::pair<RunId, Step>> SnapshotLook::new_final_loss() const {
+  const auto of_deleted_runs = [](const SnapshotCensus& census) {
+    return census.snapshots.contains(0) ? census.snapshots.at(0) : 0;
+  };
+  return of_deleted_runs(seen_) < of_deleted_runs(noted_) ? hopeless_remains_ : std::nullopt;
+}
 
 bool SnapshotLook::are_other_copies_on(const std::set<ServerId>& absent) const {
   return joint_mark(seen_.files) == joint_mark(noted_.files, absent);

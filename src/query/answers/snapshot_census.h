@@ -43,6 +43,11 @@ class SnapshotLook {
 
   // The rest are for when all runs have been added.
   bool has_missed_a_snapshot() const;
+  // Whether a deleted run has *remains*: files of a snapshot that is not whole, and has not been taken away.
+  bool has_remains() const { return has_remains_; }
+  // If deleted runs have fewer snapshots than the census says, the run and step of remains that no silent server can
+  // complete. Other remains may never have been whole.
+  std::optional<std::pair<RunId, Step>> new_final_loss() const;
   // Whether the files of which one copy is listed are exactly those whose other copies these servers had.
   bool are_other_copies_on(const std::set<ServerId>& absent) const;
   // A file with one listed receipt may have been taken away, or its other copy may be on a silent server. Returns the
@@ -54,6 +59,8 @@ class SnapshotLook {
  private:
   const SnapshotCensus noted_;
   SnapshotCensus seen_;
+  bool has_remains_ = false;
+  std::optional<std::pair<RunId, Step>> hopeless_remains_;
   bool has_lone_receipt_ = false;
   std::optional<std::pair<RunId, Step>> lone_receipt_;  // Of a snapshot that will not be written again.
   std::set<ServerId> silent_;

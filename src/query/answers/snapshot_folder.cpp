@@ -244,6 +244,7 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
   pb::SnapshotReceipt receipt = begin_receipt(task, number->second, reader.commit().tally());
   receipt.set_pool(pool_.watch.view()->config->pool());
   SnapshotOptions options = snapshot_options(reader);
+  receipt.set_is_marked(!options.doubt.empty());
   options.whole = {.files = task.files(), .digest = from_wire(reader.commit().tally()).state};
   std::copy(task.type_counts().begin(), task.type_counts().end(), options.whole->totals.begin());
   for (const pb::StepMap::Slice& slice : reader.map().slices()) {

@@ -414,7 +414,9 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
 }
 
-void SnapshotHandover::settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking) {
+void SnapshotHandover::settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking,
+                              const std::set<RunId>& left_unmended) {
+  add_to_note(kOwingRunsNote, left_unmended);
   const auto is_departing = [](const pb::MemberEntry& member) {
     return member.has_departure() && !member.departure().has_ended();
   };
@@ -422,11 +424,10 @@ void SnapshotHandover::settle(const PoolView& view, const Unlisted& unlisted, co
   const std::set<ServerId> members = members_of(view);
   const auto is_unlisted = [&](ServerId id) { return unlisted.silent.contains(id) || unlisted.too_old.contains(id); };
   const auto keep_only = [&](const char* key, const std::function<bool(uint64_t)>& stays) {
-    std::set<uint64_t> ids = ids_in_note(*view.config, key);
+    std::set<uint64_t> ids = ids_in_note(*pool_.watch.view()->config, key);
     if (std::erase_if(ids, std::not_fn(stays)) > 0) commit_note(key, note_of_ids(ids));
   };
-  // With no member silent, whatever is lacking has been noted as lost.
-  keep_only(kOwingRunsNote, [&](RunId run) { return lacking.contains(run) && !unlisted.silent.empty(); });
+  keep_only(kOwingRunsNote, [&](RunId run) { return lacking.contains(run); });
   keep_only(kUnsettledServersNote, [&](ServerId id) {
     return members.contains(id) ? is_unlisted(id) : std::ranges::any_of(partners_of(id, *view.config), is_unlisted);
   });

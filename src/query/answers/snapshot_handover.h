@@ -71,9 +71,11 @@ class SnapshotHandover {
   void note_census(const SnapshotCensus& census);
   // The servers that have not answered a whole look. For the same thread.
   void note_silent(const std::set<ServerId>& silent);
-  // Ends what departures have left unsettled, as far as a look that began with this view allows. Its losses must have
-  // been noted. `lacking` has the runs of which it missed a snapshot. For the same thread.
-  void settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking);
+  // Ends what departures have left unsettled, as far as a look that began with this view allows. `lacking` has the runs
+  // of which it missed a snapshot, and `left_unmended` those of them that the leader is about to stop mending. For the
+  // same thread.
+  void settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking,
+              const std::set<RunId>& left_unmended);
 
  private:
   struct Progress {

@@ -278,14 +278,18 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (has_more_to_copy) next_look_ = ended + kAfterFailure;
+  std::set<RunId> left_unmended = lacking;
+  std::erase_if(left_unmended,
+                [&](RunId run) { return !is_mending_snapshots(*view.config, run) || mending_[run].is_under_way(); });
+  handover_.settle(view, unlisted, lacking, left_unmended);
   report_losses(view);
+  report_final_losses(view, look);
   const bool are_copies_refused = handover_.take_refusals();
   if (!has_more_to_copy && are_copies_refused != has_refused_copies(*view.config))
     write_note(kRefusedCopiesNote, are_copies_refused ? "1" : "");
   std::set<ServerId> unheard = unlisted.silent;
   unheard.insert(unlisted.too_old.begin(), unlisted.too_old.end());
   handover_.note_census(look.census(view, unheard));
-  handover_.settle(view, unlisted, lacking);
 }
 
 // The whole snapshot is written again, since a replay divides the particles in another way.
@@ -322,7 +326,7 @@ void SnapshotLeader::report_losses(const PoolView& view) {
   for (const auto& [id, mending] : mending_) {
     const pb::Run& run = *find_run(*view.config, id);
     if (mending.steps.empty()) continue;
-    if (mending.obstacle.empty()) being_mended += run_id_text(id) + "\n";
+    if (mending.is_under_way()) being_mended += run_id_text(id) + "\n";
     alerts[id] =
         fmt::format("The snapshot of step {} of run {} has lost a file{}. {}", mending.steps.begin()->value, run.name(),
                     mending.steps.size() > 1 ? fmt::format(", like {} more", mending.steps.size() - 1) : "",
@@ -333,6 +337,20 @@ void SnapshotLeader::report_losses(const PoolView& view) {
   if (being_mended != (noted == view.config->notes().end() ? "" : noted->second))
     write_note(kMendedSnapshotsNote, being_mended);
   if (alerts != alerts_by_run(*view.config, kLostSnapshotsNote)) write_note(kLostSnapshotsNote, note_of_alerts(alerts));
+}
+
+// This must come before the look's census is noted, which forgets the loss.
+void SnapshotLeader::report_final_losses(const PoolView& view, const SnapshotLook& look) {
+  const std::string noted = final_loss_alert(*view.config);
+  std::string alert = look.has_remains() ? noted : "";
+  if (const std::optional<std::pair<RunId, Step>> lost = look.new_final_loss()) {
+    alert = fmt::format(
+        "A snapshot of a deleted run has lost a file, and cannot be written again. That of step {} in run-{} is not "
+        "whole. "
+        "Put the file back, or remove the other files of each such snapshot with their receipts.",
+        lost->second.value, run_id_text(lost->first));
+  }
+  if (alert != noted) write_note(kFinalLossNote, alert);
 }
 
 void SnapshotLeader::write_note(const char* key, const std::string& value) {

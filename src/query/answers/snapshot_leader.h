@@ -24,6 +24,8 @@ class SnapshotLeader {
     Instant next_try{};
     int failures_in_a_row = 0;
     Step turn;  // Those before it have been tried, so one that cannot be written holds up no other.
+
+    bool is_under_way() const { return !steps.empty() && obstacle.empty(); }
   };
   // How the writing of one run's due snapshots has lately gone.
   struct Writing {
@@ -48,6 +50,7 @@ class SnapshotLeader {
   std::vector<ListedFile> look_at_run(const PoolView& view, const SnapshotListing& listing);
   void mend_next(const PoolView& view, const pb::Run& run, Mending& mending);
   void report_losses(const PoolView& view);
+  void report_final_losses(const PoolView& view, const SnapshotLook& look);
   void write_note(const char* key, const std::string& value);
 
   const PoolAccess pool_;

@@ -7,7 +7,6 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMaxMissingListed = 1000;
 // It bounds a note. The snapshots of an older stretch count as lost, so they are written if that is possible.
 constexpr size_t kMaxStretches = 1024;
 
@@ -67,6 +66,11 @@ bool has_refused_copies(const pb::ClusterConfig& config) {
   return note != config.notes().end() && !note->second.empty();
 }
 
+std::string final_loss_alert(const pb::ClusterConfig& config) {
+  const auto note = config.notes().find(kFinalLossNote);
+  return note == config.notes().end() ? "" : note->second;
+}
+
 bool snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
     const bool is_shared = run == &view.run() || &writer_of(view, next_due(*view.config, *run)) == run;
@@ -93,6 +97,7 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config, RunId 
     if (!run || run->submitter().empty() || id == selected) alerts.push_back(std::move(alert));
   }
   for (auto& [run, alert] : alerts_by_run(config, kLostSnapshotsNote)) alerts.push_back(std::move(alert));
+  if (std::string alert = final_loss_alert(config); !alert.empty()) alerts.push_back(std::move(alert));
   if (has_refused_copies(config)) {
     alerts.emplace_back(
         "Some files of snapshots have no copy in another lab, probably for lack of room. Add a server, or take "
@@ -229,7 +234,7 @@ std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& 
   std::vector<uint64_t> missing;
   for (const pb::Run* run : lineage_of(*view.config, view.run())) {
     for (const Step step : steps_dealt_with(view, *run)) {
-      if (&writer_of(view, step) != run || missing.size() == kMaxMissingListed) break;
+      if (&writer_of(view, step) != run) break;
       if (!whole.contains(step)) missing.push_back(step.value);
     }
   }

@@ -20,6 +20,9 @@ constexpr const char* kTakenStepsNote = "snapshot_taken_steps";
 // Is not empty while some files lie in one lab, because the others have refused their copies.
 constexpr const char* kRefusedCopiesNote = "snapshot_copies_refused";
 bool has_refused_copies(const pb::ClusterConfig& config);
+// Has the alert about a deleted run's snapshot that has lost a file, or is empty.
+constexpr const char* kFinalLossNote = "snapshot_final_loss";
+std::string final_loss_alert(const pb::ClusterConfig& config);
 
 // Whether a committed step is due to be written, or written again: of the selected run or its ancestors, and of any
 // run.
@@ -63,7 +66,7 @@ bool is_pending(const PoolView& view, const pb::Run& run);
 bool was_scheduled(const PoolView& view, const pb::Run& run, Step step);
 // The steps whose snapshots the run has written, under any of its periods.
 std::vector<Step> written_steps(const PoolView& view, const pb::Run& run);
-// The first steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
+// The steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
 std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& whole);
 
 }  // namespace driftwell

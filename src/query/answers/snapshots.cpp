@@ -16,13 +16,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kMaxMissingListed = 1000;
 constexpr const char* kHdf5 = "application/x-hdf5";
 constexpr const char* kNoSuchFile = "no whole snapshot has such a file; /v1/snapshots lists those that exist";
 
 // It is part of a file's URL, so that a client never gets files of two writings under the names of one.
 std::string layout_text(const ListedFile& file) { return fmt::format("{:016x}", file.receipt().layout()); }
 
-// A stored file never changes, but a doubt may arise at any time, and must travel on with the file.
+// A stored file never changes, but a doubt may arise or be settled at any time, and that must travel on with the file.
 HttpResponse stream_marked_copy(uint64_t bytes, const std::function<void(const BodySink&)>& read,
                                 const std::string& mark, const Room& room) {
   const fs::path path = unused_name(room.scratch_folder());
@@ -37,7 +38,7 @@ HttpResponse stream_marked_copy(uint64_t bytes, const std::function<void(const B
     return stream_file(std::move(copy), kHdf5, std::move(reservation));
   } catch (const Error& error) {
     fs::remove(path, ignored);
-    throw HttpError(429, "this step is not sound, and its file cannot be marked just now: {}", error.what());
+    throw HttpError(429, "this file cannot be marked with the present standing of its step just now: {}", error.what());
   }
 }
 
@@ -134,12 +135,16 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
   for (const pb::MemberEntry& member : view.config->members()) {
     if (listing.silent.contains(server_id(member.server().name()))) silent_names.insert(member.server().name());
   }
+  std::vector<uint64_t> missing = has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>();
+  const Json last_missing = missing.empty() ? Json() : Json(std::ranges::max(missing));
+  missing.resize(std::min(missing.size(), kMaxMissingListed));
   return json_response({{"pending", has_run && snapshots_pending(view)},
                         {"silent_servers", listing.silent.size()},
                         {"silent_server_names", silent_names},
                         {"files", std::move(whole_list)},
                         {"incomplete_files", std::move(incomplete_list)},
-                        {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
+                        {"missing_steps", missing},
+                        {"last_missing_step", last_missing}});
 }
 
 HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, const HttpRequest& request) {
@@ -150,7 +155,8 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, cons
   const Source source = fs::is_regular_file(path) ? own_file(view, request, path) : other_servers_file(view, request);
   const pb::Standing standing = standing_of(*view.config, view.run(), step);
   require_exportable(standing, Parameters(request).choice("allow_wrong", {"false", "true"}) == "true");
-  if (is_sound(standing)) return {.content_type = kHdf5, .stream = source.read, .stream_bytes = source.bytes};
+  if (is_sound(standing) && !source.is_marked)
+    return {.content_type = kHdf5, .stream = source.read, .stream_bytes = source.bytes};
   HttpResponse response = stream_marked_copy(source.bytes, source.read, snapshot_mark(standing), room);
   mark(response, standing);
   return response;
@@ -171,9 +177,11 @@ Snapshots::Source Snapshots::other_servers_file(const PoolView& view, const Http
   const ListedFile& file = whole.at(name);
   if (!file.has_receipt()) throw HttpError(503, "this file has no receipt, so only the server in its URL can check it");
   require_listed_layout(request, file);
-  return {file.bytes(), [this, run = writer_of(view, step).id(), file](const BodySink& sink) {
+  return {file.bytes(),
+          [this, run = writer_of(view, step).id(), file](const BodySink& sink) {
             fetch_snapshot_file(pool_.engine, run, file, sink);
-          }};
+          },
+          file.receipt().is_marked()};
 }
 
 Snapshots::Source Snapshots::own_file(const PoolView& view, const HttpRequest& request, const fs::path& path) {
@@ -196,7 +204,7 @@ Snapshots::Source Snapshots::own_file(const PoolView& view, const HttpRequest& r
       throw HttpError(503, "this file has no receipt, and cannot be checked until all files of its step add up");
     }
   }
-  return {file.bytes(), stream_file(std::move(opened), kHdf5).stream};
+  return {file.bytes(), stream_file(std::move(opened), kHdf5).stream, file.receipt().is_marked()};
 }
 
 }  // namespace driftwell

@@ -36,6 +36,7 @@ class Snapshots {
   struct Source {
     uint64_t bytes = 0;
     std::function<void(const BodySink&)> read;
+    bool is_marked = false;
   };
 
   SnapshotListing list_for_client(const PoolView& view);

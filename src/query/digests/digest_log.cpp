@@ -320,17 +320,32 @@ void DigestLog::remove_deleted_runs(const PoolView& view) {
 }
 
 Digests DigestLog::find(RunId run, Step first, size_t count) {
+  Search found = search(run, first, count);
+  if (found.silent_share >= 0.5) {
+    throw HttpError(503, "this server lacks some digests, and cannot reach enough of the others");
+  }
+  return std::move(found.digests);
+}
+
+std::optional<Digest> DigestLog::find_for_sure(RunId run, Step step) {
+  const Search found = search(run, step, 1);
+  if (found.silent_share > 0) {
+    throw HttpError(503, "no server that answers has the digest of step {}; bring the absent ones back, or remove them",
+                    step.value);
+  }
+  return found.digests.front();
+}
+
+DigestLog::Search DigestLog::search(RunId run, Step first, size_t count) {
   const ViewPtr view = watch_.trusted_view();
   Digests digests = stored_digests(is_distrusted_ ? std::vector<fs::path>() : std::vector{folder_},
                                    history_of(view->histories, run), run, first, count);
   if (!is_complete(digests)) ask(a_few_of(others(*view, Audience::working)), run, first, digests);
-  if (is_complete(digests)) return digests;
+  if (is_complete(digests)) return {std::move(digests)};
   const net::TreeTargets everyone = targets_of(*view, Audience::everyone);
   const size_t answered = ask(everyone, run, first, digests);
-  if (!is_complete(digests) && 2 * answered <= everyone.size()) {
-    throw HttpError(503, "this server lacks some digests, and cannot reach enough of the others");
-  }
-  return digests;
+  if (is_complete(digests)) return {std::move(digests)};
+  return {std::move(digests), static_cast<double>(everyone.size() - answered) / static_cast<double>(everyone.size())};
 }
 
 net::TreeTargets DigestLog::a_few_of(const net::TreeTargets& targets) {

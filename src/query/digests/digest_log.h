@@ -31,6 +31,9 @@ class DigestLog {
   // The digests of steps that this run itself has committed. Blocks, on any thread but the loop. Throws a 503 if some
   // are unknown to the servers that answer and a majority is silent. They are all known unless version 0.1 made them.
   Digests find(RunId run, Step first, size_t count);
+  // The same for one step, for a caller that gives it up for good without a digest. So this throws a 503 if the digest
+  // is unknown and any server is silent.
+  std::optional<Digest> find_for_sure(RunId run, Step step);
   // Has the files written again, from the present commits and from what other servers say. Any thread.
   void start_afresh() { is_distrusted_ = true; }
 
@@ -60,6 +63,12 @@ class DigestLog {
     std::optional<Instant> stuck_since;
   };
 
+  struct Search {
+    Digests digests;
+    double silent_share = 0;  // Of all servers, if a digest is unknown.
+  };
+
+  Search search(RunId run, Step first, size_t count);
   void keep_up();
   void judge_departures(const PoolView& view);
   Handover judge(const PoolView& view, Departure& departure);

@@ -26,10 +26,12 @@ constexpr uint64_t kFirstNewId = 1'000'000'000'000;
 constexpr double kStrippedBelow = 0.95;     // Of its ancestor's mass.
 constexpr double kRegrownDeeperBy = 1.3;    // A stripped satellite is far from spherical.
 constexpr double kDriftThatMatters = 0.03;  // Of a group's top speed.
+constexpr double kMajorMerger = 0.25;       // The usual least ratio of the masses.
 constexpr int kMaxRegrowths = 3;
 constexpr int kMaxCorrections = 3;
-constexpr double kLeastOfANucleus = 0.02;  // Of its galaxy's first mass. A clump of debris has less.
-constexpr int kVotesOfAMerger = 3;         // Of a group's 48 tracers.
+constexpr double kCountThatMatters = 0.03;  // Of the particles in groups. Some are bound only to two together.
+constexpr double kLeastOfANucleus = 0.02;   // Of its galaxy's first mass. A clump of debris has less.
+constexpr int kVotesOfAMerger = 3;          // Of a group's 48 tracers.
 
 // Nothing checks another server's part in a catalogue, so none is used across a revocation or a failed audit.
 std::string key_of(const StepReader& reader, Step reference_step) {
@@ -183,6 +185,37 @@ std::vector<pb::GroupFindings> measure_contenders(StepReader& reader, Catalogue&
   return findings;
 }
 
+// A spherical model holds too little if heavy bodies lie outside its core, and too much if it lies in a disc. Only its
+// measurement shows either. Returns whether any model has changed.
+bool adjust_extents(Catalogue& catalogue, std::span<const pb::GroupFindings> findings) {
+  bool has_changed = false;
+  for (size_t index = 0; index < findings.size(); ++index) {
+    const pb::GroupFindings& found = findings[index];
+    if (found.models().empty()) continue;
+    GroupModel& model = catalogue.contenders[index].model;
+    if (found.models(0).heavy_radius() > model.core_radius) {
+      model.heavy_radius = found.models(0).heavy_radius();
+      has_changed = true;
+    }
+    if (found.own_radius() > 0) {
+      model.reach = found.own_radius();
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+Catalogue::Group group_from(uint64_t id, size_t contender, pb::GroupFindings findings) {
+  if (findings.type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
+  GroupModel measured = from_wire(findings.models(0));
+  findings.clear_models();
+  return {id, contender, std::move(measured), std::move(findings)};
+}
+
+void sort_by_mass(std::vector<Catalogue::Group>& groups) {
+  std::ranges::stable_sort(groups, std::greater(), [](const Catalogue::Group& group) { return group.measured.mass; });
+}
+
 Catalogue catalogue_from(StepReader& reader, std::span<const FoundModel> models, const SharedCatalogue& reference) {
   const std::vector<Descent> descents =
       reference ? trace_descents(reader, models, *reference) : std::vector<Descent>(models.size());
@@ -195,15 +228,13 @@ Catalogue catalogue_from(StepReader& reader, std::span<const FoundModel> models,
   regrow_stripped_models(reader, catalogue);
 
   spdlog::debug("A catalogue measures {} groups", models.size());
-  const std::vector<pb::GroupFindings> findings = measure_contenders(reader, catalogue);
+  std::vector<pb::GroupFindings> findings = measure_contenders(reader, catalogue);
+  if (adjust_extents(catalogue, findings)) findings = measure_contenders(reader, catalogue);
   for (size_t index = 0; index < findings.size(); ++index) {
-    if (findings[index].models().empty()) continue;
-    if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
-    catalogue.groups.push_back({descents[index].id, index, from_wire(findings[index].models(0)), findings[index]});
-    catalogue.groups.back().findings.clear_models();
+    if (!findings[index].models().empty())
+      catalogue.groups.push_back(group_from(descents[index].id, index, findings[index]));
   }
-  std::ranges::stable_sort(catalogue.groups, std::greater(),
-                           [](const Catalogue::Group& group) { return group.measured.mass; });
+  sort_by_mass(catalogue.groups);
   for (size_t rank = 1; !reference && rank <= catalogue.groups.size(); ++rank) catalogue.groups[rank - 1].id = rank;
   return catalogue;
 }
@@ -225,10 +256,74 @@ double count_in_groups(const Catalogue& catalogue) {
   return count;
 }
 
+auto count_lasting(const Catalogue& catalogue) {
+  return std::ranges::count_if(catalogue.groups, [](const Catalogue::Group& group) { return group.id < kFirstNewId; });
+}
+
+// A nucleus that swings through its own halo is no satellite. It would get no lasting ID of its own.
+bool is_better_split(const Catalogue& split, const Catalogue& whole) {
+  const double share = count_in_groups(split) / count_in_groups(whole);
+  if (count_lasting(split) > count_lasting(whole)) return share > 1 - kCountThatMatters;
+  return count_lasting(split) == count_lasting(whole) && split.groups.size() <= whole.groups.size() &&
+         share > 1 + kCountThatMatters;
+}
+
+// Its greatest rival, if that has been stripped in a major merger of which this group was the heavier side.
+std::optional<size_t> partner_of(const Catalogue& catalogue, const Catalogue::Group& group) {
+  const auto first_mass = [&](const Catalogue::Group& one) {
+    const std::vector<GroupModel>& ancestors = catalogue.contenders[one.contender].ancestors;
+    return ancestors.empty() ? 0 : std::ranges::max_element(ancestors, {}, &GroupModel::mass)->mass;
+  };
+  const auto are_rivals = [&](const Catalogue::Group& one, const Catalogue::Group& other) {
+    return catalogue.contenders[one.contender].model.overlaps(catalogue.contenders[other.contender].model);
+  };
+  const Catalogue::Group* partner = nullptr;
+  for (const Catalogue::Group& other : catalogue.groups) {
+    if (&other != &group && are_rivals(other, group) && (!partner || first_mass(other) > first_mass(*partner)))
+      partner = &other;
+  }
+  if (!partner) return std::nullopt;
+  const double mass = first_mass(*partner);
+  if (mass >= first_mass(group) || mass <= kMajorMerger * first_mass(group) ||
+      partner->measured.mass > kStrippedBelow * mass)
+    return std::nullopt;
+  // The group's errand measures the partner again, for which it needs all of that one's rivals.
+  const auto is_missing = [&](const Catalogue::Group& other) {
+    return are_rivals(other, *partner) && !are_rivals(other, group);
+  };
+  return std::ranges::any_of(catalogue.groups, is_missing) ? std::nullopt : std::optional(partner->contender);
+}
+
+// Either model of two merging galaxies may get their shared halo, but the lighter one captures nothing. So the heavier
+// one is unbound again, with all that its partner does not bind.
+void hand_over_debris(StepReader& reader, Catalogue& catalogue) {
+  for (Catalogue::Group& group : catalogue.groups) {
+    const std::optional<size_t> partner = partner_of(catalogue, group);
+    if (!partner) continue;
+    catalogue.partners[group.contender] = *partner;
+    const pb::GroupFindings findings =
+        GroupErrands::run(reader, {errand_to_measure(catalogue, group.contender)}).front();
+    if (!findings.models().empty() && findings.models(0).mass() > group.measured.mass) {
+      group = group_from(group.id, group.contender, findings);
+    } else {
+      catalogue.partners.erase(group.contender);
+    }
+  }
+  sort_by_mass(catalogue.groups);
+}
+
 // Patches of a disc show what they are only when they are measured, and by then they have cut down its model.
 Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
-  std::optional<std::vector<FoundModel>> models = find_models(reader);
+  const Search search = find_models(reader);
+  std::optional<std::vector<FoundModel>> models = search.models;
   Catalogue catalogue = catalogue_from(reader, *models, reference);
+  if (auto parts = split_models(reader, search)) {
+    Catalogue split = catalogue_from(reader, *parts, reference);
+    if (is_better_split(split, catalogue)) {
+      catalogue = std::move(split);
+      models = std::move(parts);
+    }
+  }
   for (int round = 0; round < kMaxCorrections; ++round) {
     models = correct_models(reader, *models, nuclei_of(catalogue));
     if (!models) break;
@@ -237,6 +332,7 @@ Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
     if (count_in_groups(corrected) < count_in_groups(catalogue)) break;
     catalogue = std::move(corrected);
   }
+  if (reference) hand_over_debris(reader, catalogue);
   return catalogue;
 }
 
@@ -248,16 +344,13 @@ Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
 // The exact members of a group that was measured in a sample are not known, so its spherical potential decides.
 IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, Step reference_step,
                        const GroupModel& measured, double share) {
-  const double limit = limit_of_energy(reader, contest, reference_step, measured);
+  const Claims claims(reader, contest, reference_step);
+  const double limit = claims.limit_of_energy(measured);
   pb::Selection around = surroundings_of(contest.front().model);
   thin(around, share);
   IdSet members;
   const auto take = [&](const Particles& particles) {
-    const Particles claimed = claimed_by(reader, contest, reference_step, particles);
-    const std::vector<Body> bodies = bodies_of(reader.physics(), claimed);
-    for (size_t i = 0; i < bodies.size(); ++i) {
-      if (measured.energy_of(bodies[i]) <= limit) members.insert(claimed.id[i]);
-    }
+    for (const uint64_t id : claims.up_to(limit, measured, particles)) members.insert(id);
     if (members.blocks() > kMaxBlocks) refuse_large_set();
   };
   Particles waiting;
@@ -278,8 +371,10 @@ IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, S
 std::vector<Contender> Catalogue::contest_of(size_t contender) const {
   std::vector contest{contenders[contender]};
   for (size_t other = 0; other < contenders.size(); ++other) {
-    if (other != contender && !withdrawn.contains(other) && contenders[other].model.overlaps(contest.front().model))
+    if (other != contender && !withdrawn.contains(other) && contenders[other].model.overlaps(contest.front().model)) {
       contest.push_back(contenders[other]);
+      contest.back().is_partner = partners.contains(contender) && partners.at(contender) == other;
+    }
   }
   return contest;
 }

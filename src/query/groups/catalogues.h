@@ -7,6 +7,7 @@
 // nothing has to be stored or to be computed in order.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "query/answers/admission.h"
@@ -25,8 +26,9 @@ struct Catalogue {
 
   Step reference_step;
   std::vector<Contender> contenders;
-  std::set<size_t> withdrawn;  // The contenders that proved to be no groups.
-  std::vector<Group> groups;   // The heaviest first.
+  std::set<size_t> withdrawn;         // The contenders that proved to be no groups.
+  std::map<size_t, size_t> partners;  // For each contender that takes the debris of another.
+  std::vector<Group> groups;          // The heaviest first.
 
   // That contender, and then its rivals.
   std::vector<Contender> contest_of(size_t contender) const;

@@ -190,6 +190,31 @@ Particles core_of(const Physics& physics, const GroupModel& model, const Particl
   return core;
 }
 
+// Those of the particles that the models give to the first contender, in the same order.
+Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
+                     const Particles& particles) {
+  const std::vector<Body> bodies = bodies_of(reader.physics(), particles);
+  std::vector<std::optional<size_t>> owners(bodies.size());
+  std::vector<uint64_t> doubtful;
+  reader.compute(kItemsInForce * bodies.size(), [&] {
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      give_way();
+      owners[i] = owner_among(contenders, bodies[i], nullptr);
+      if (!owners[i]) doubtful.push_back(particles.id[i]);
+    }
+  });
+  std::map<uint64_t, Body> earlier = bodies_at(reader, reference_step, doubtful);
+  Particles claimed;
+  reader.compute(kItemsInForce * doubtful.size(), [&] {
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      give_way();
+      if (!owners[i]) owners[i] = owner_among(contenders, bodies[i], &earlier[particles.id[i]]);
+      if (owners[i] == 0U) claimed.push_back(particles.get(i));
+    }
+  });
+  return claimed;
+}
+
 // The satellites of a host are tested in its frame. If that is off by as much as the dispersion of its disc, patches of
 // the disc seem to stand out. A sample of the whole host has too few particles in its core to prevent that.
 void sharpen_frame(StepReader& reader, std::span<Contender> contenders) {
@@ -201,10 +226,15 @@ void sharpen_frame(StepReader& reader, std::span<Contender> contenders) {
   reader.compute(kItemsToFit * members.size(), [&] { sharpen_frame(members, model); });
 }
 
+std::vector<GroupModel> rivals_of(std::span<const Contender> contenders) {
+  std::vector<GroupModel> rivals;
+  for (const Contender& rival : contenders.subspan(1)) rivals.push_back(rival.model);
+  return rivals;
+}
+
 pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contenders) {
   GroupModel& model = contenders.front().model;
-  std::vector<GroupModel> rivals;
-  for (const Contender& rival : std::span(contenders).subspan(1)) rivals.push_back(rival.model);
+  const std::vector<GroupModel> rivals = rivals_of(contenders);
   // Most seeds are patches of a disc, which are not worth a fit.
   if (model.densities.empty() && !stands_out(reader, model, rivals, kContrastOfASeed)) return {};
   const pb::Selection around = surroundings_of(model);
@@ -232,7 +262,7 @@ pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
   if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
   std::vector<Contender> contenders;
   const auto add = [&](const pb::GroupModel& message) {
-    contenders.push_back({from_wire(message)});
+    contenders.push_back({from_wire(message), {}, message.is_partner()});
     for (const pb::GroupModel& ancestor : message.ancestors())
       contenders.back().ancestors.push_back(from_wire(ancestor));
   };
@@ -282,6 +312,7 @@ pb::GroupModel to_wire(const GroupModel& model) {
   message.set_dispersion(model.dispersion);
   message.set_reach(model.reach);
   message.set_edge(model.edge);
+  message.set_heavy_radius(model.heavy_radius);
   assign(message.mutable_radii(), model.radii);
   assign(message.mutable_potentials(), model.potentials);
   assign(message.mutable_energies(), model.energies);
@@ -292,6 +323,7 @@ pb::GroupModel to_wire(const GroupModel& model) {
 pb::GroupModel to_wire(const Contender& contender) {
   pb::GroupModel message = to_wire(contender.model);
   for (const GroupModel& ancestor : contender.ancestors) *message.add_ancestors() = to_wire(ancestor);
+  message.set_is_partner(contender.is_partner);
   return message;
 }
 
@@ -315,7 +347,8 @@ GroupModel from_wire(const pb::GroupModel& message) {
           .energies = listed(message.energies()),
           .densities = listed(message.densities()),
           .edge = message.edge(),
-          .drift = message.drift_size() == 3 ? Vector{message.drift(0), message.drift(1), message.drift(2)} : Vector{}};
+          .drift = message.drift_size() == 3 ? Vector{message.drift(0), message.drift(1), message.drift(2)} : Vector{},
+          .heavy_radius = message.heavy_radius()};
 }
 
 pb::Selection surroundings_of(const GroupModel& model) {
@@ -339,40 +372,67 @@ std::map<uint64_t, Body> bodies_at(const StepReader& reader, Step step, std::spa
   return found;
 }
 
-Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
-                     const Particles& particles) {
-  const std::vector<Body> bodies = bodies_of(reader.physics(), particles);
-  std::vector<std::optional<size_t>> owners(bodies.size());
-  std::vector<uint64_t> doubtful;
-  reader.compute(kItemsInForce * bodies.size(), [&] {
+Claims::Claims(StepReader& reader, std::span<const Contender> contenders, Step reference_step)
+    : reader_(reader), contenders_(contenders.begin(), contenders.end()), reference_step_(reference_step) {
+  const auto partner = std::ranges::find_if(contenders, &Contender::is_partner);
+  if (partner == contenders.end()) return;
+  std::vector contest{*partner};
+  for (const Contender& other : contenders) {
+    if (&other != &*partner && other.model.overlaps(partner->model)) contest.push_back(other);
+  }
+  for (Contender& one : contest) one.is_partner = false;
+  Measurement found = measure_group(reader, contest, reference_step);
+  if (found.findings.models().empty() || found.findings.is_exact()) {
+    members_of_partner_ = [ids = std::move(found.ids)](const Particles&) { return ids; };
+    return;
+  }
+  const Claims claims(reader, contest, reference_step);
+  const GroupModel measured = from_wire(found.findings.models(0));
+  members_of_partner_ = [claims, measured, limit = claims.limit_of_energy(measured)](const Particles& particles) {
+    return claims.up_to(limit, measured, particles);
+  };
+}
+
+Particles Claims::among(const Particles& particles) const {
+  Particles claimed = claimed_by(reader_, contenders_, reference_step_, particles);
+  if (!members_of_partner_) return claimed;
+  std::vector<uint64_t> own(claimed.id.begin(), claimed.id.end()), of_partner = members_of_partner_(particles);
+  claimed = {};
+  reader_.compute(kItemsInForce * particles.size(), [&] {
+    std::ranges::sort(own);
+    std::ranges::sort(of_partner);
+    const std::vector<Body> bodies = bodies_of(reader_.physics(), particles);
     for (size_t i = 0; i < bodies.size(); ++i) {
       give_way();
-      owners[i] = owner_among(contenders, bodies[i], nullptr);
-      if (!owners[i]) doubtful.push_back(particles.id[i]);
-    }
-  });
-  std::map<uint64_t, Body> earlier = bodies_at(reader, reference_step, doubtful);
-  Particles claimed;
-  reader.compute(kItemsInForce * doubtful.size(), [&] {
-    for (size_t i = 0; i < bodies.size(); ++i) {
-      give_way();
-      if (!owners[i]) owners[i] = owner_among(contenders, bodies[i], &earlier[particles.id[i]]);
-      if (owners[i] == 0U) claimed.push_back(particles.get(i));
+      const auto may_have_it = [&](const Contender& rival) {
+        return !rival.is_partner && rival.model.may_hold(bodies[i]);
+      };
+      const bool is_free = !std::ranges::binary_search(of_partner, particles.id[i]) &&
+                           std::none_of(contenders_.begin() + 1, contenders_.end(), may_have_it);
+      if (is_free || std::ranges::binary_search(own, particles.id[i])) claimed.push_back(particles.get(i));
     }
   });
   return claimed;
 }
 
-double limit_of_energy(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
-                       const GroupModel& measured) {
-  const pb::Selection around = surroundings_of(contenders.front().model);
-  const WeightedSample sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToMeasure);
+std::vector<uint64_t> Claims::up_to(double limit, const GroupModel& measured, const Particles& particles) const {
+  const Particles claimed = among(particles);
+  const std::vector<Body> bodies = bodies_of(reader_.physics(), claimed);
+  std::vector<uint64_t> ids;
+  for (size_t i = 0; i < bodies.size(); ++i) {
+    if (measured.energy_of(bodies[i]) <= limit) ids.push_back(claimed.id[i]);
+  }
+  return ids;
+}
+
+double Claims::limit_of_energy(const GroupModel& measured) const {
+  const pb::Selection around = surroundings_of(contenders_.front().model);
+  const WeightedSample sample = draw_weighted_sample(reader_, around, count_types(reader_, around), kSampleToMeasure);
   std::vector<std::pair<double, double>> masses_by_energy;
-  for (const Body& body :
-       bodies_of(reader.physics(), claimed_by(reader, contenders, reference_step, sample.particles))) {
+  for (const Body& body : bodies_of(reader_.physics(), among(sample.particles))) {
     if (body.mass > 0) masses_by_energy.emplace_back(measured.energy_of(body), body.mass);
   }
-  reader.compute(masses_by_energy.size(), [&] { std::ranges::sort(masses_by_energy); });
+  reader_.compute(masses_by_energy.size(), [&] { std::ranges::sort(masses_by_energy); });
   // Of the limits that give the same mass, that which is nearest to 0 serves massless particles best.
   double limit = 0, taken = 0;
   for (const auto& [energy, mass] : masses_by_energy) {
@@ -384,13 +444,13 @@ double limit_of_energy(StepReader& reader, std::span<const Contender> contenders
 }
 
 Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step) {
+  const Claims claims(reader, contenders, reference_step);
   const GroupModel& model = contenders.front().model;
   const pb::Selection around = surroundings_of(model);
   const Cells types = count_types(reader, around);
   const WeightedSample sample = draw_weighted_sample(reader, around, types, kSampleToMeasure);
   const auto run = [&](size_t particles, const auto& round) { reader.compute(kItemsInForce * particles, round); };
-  const BoundSystem bound =
-      unbind(reader.physics(), claimed_by(reader, contenders, reference_step, sample.particles), model.centre, run);
+  const BoundSystem bound = unbind(reader.physics(), claims.among(sample.particles), model.centre, run);
   const Particles& members = bound.members;
   if (members.empty()) return {};
 
@@ -414,16 +474,23 @@ Measurement measure_group(StepReader& reader, std::span<const Contender> contend
   }
   measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
   bool is_group = true;
+  std::optional<Skirt> skirt;
+  const std::vector<GroupModel> rivals = rivals_of(contenders);
   reader.compute(kItemsInForce * members.size(), [&] {
     const std::vector<Body> bodies = bodies_of(reader.physics(), members);
     // What was a group in the reference step stays one, however the tide deforms it.
     is_group =
         !contenders.front().ancestors.empty() || !is_patch(reader.physics().G, measured, bodies, contenders.subspan(1));
     measured.take_potential_of(shape_of(reader.physics().G, bodies, measured.centre));
+    if (const GroupModel* host = host_around(rivals, measured); host && contenders.front().ancestors.empty())
+      skirt = find_skirt(reader.physics().G, measured, bodies, *host);
+    measured.heavy_radius = radius_of_heavy_bodies(bodies, model.centre);
     measured.drift = bulk_velocity(reader.physics().grid, members);
     for (int axis = 0; axis < 3; ++axis) measured.drift[axis] -= measured.velocity[axis];
   });
   if (!is_group) return {};
+  if (skirt && skirt->is_the_hosts(contents_of(reader, skirt->windows, {}).masses))
+    findings.set_own_radius(skirt->jacobi_radius);
   *findings.add_models() = to_wire(measured);
   findings.set_is_exact(sample.is_whole);
   return {findings, members.id};

@@ -3,6 +3,8 @@
 // its own release answer.
 #pragma once
 
+#include <functional>
+
 #include "dynamics/groups/group_model.h"
 #include "proto/groups.pb.h"
 #include "query/answers/admission.h"
@@ -41,13 +43,27 @@ struct Measurement {
 // What the errand MEASURE does. The result is empty if nothing stays bound, or only a patch of a rival. Here and below,
 // the first contender is meant, and the others are its rivals.
 Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step);
-// The energy in the `measured` model up to which the particles that belong to it have its mass. That is not 0, since a
-// group that is far from spherical binds other particles than its model does.
-double limit_of_energy(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
-                       const GroupModel& measured);
-// Those of the particles that belong to it, in the same order.
-Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
-                     const Particles& particles);
+
+// Tells which particles belong to the first contender. Keeps the reference. Making it measures the partner, if any.
+class Claims {
+ public:
+  Claims(StepReader& reader, std::span<const Contender> contenders, Step reference_step);
+
+  // Those of the particles, in the same order.
+  Particles among(const Particles& particles) const;
+  // The energy in the `measured` model up to which they have its mass. That is not 0, since a group that is far from
+  // spherical binds other particles than its model does.
+  double limit_of_energy(const GroupModel& measured) const;
+  // The IDs of those up to that limit. They stand for the members of a group that was measured in a sample.
+  std::vector<uint64_t> up_to(double limit, const GroupModel& measured, const Particles& particles) const;
+
+ private:
+  StepReader& reader_;
+  std::vector<Contender> contenders_;
+  Step reference_step_;
+  // Gives IDs that include those of the partner's members among some particles. Empty if there is no partner.
+  std::function<std::vector<uint64_t>(const Particles&)> members_of_partner_;
+};
 
 // Where these particles are in that step of the reader's run. The IDs must not repeat.
 std::map<uint64_t, Body> bodies_at(const StepReader& reader, Step step, std::span<const uint64_t> ids);

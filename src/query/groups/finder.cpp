@@ -21,6 +21,7 @@ constexpr double kSettledMass = 0.03;
 constexpr int kMaxFitsWithoutGrowth = 3;  // A few particles may go to and fro for ever.
 // The seeds in samples of up to this size are the hosts, which grow before the others.
 constexpr double kSampleOfHosts = kThinning * kMostInASeed;
+constexpr double kReachOfANucleus = 3;  // In core radii. A host whose own centre lies within it has no such satellite.
 
 // Divides the box so that each of its parts has as many of the points.
 void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& boxes) {
@@ -265,9 +266,45 @@ class Field {
   std::vector<Growth> growths_;
 };
 
+std::optional<std::pair<GroupModel, GroupModel>> host_and_satellite_in(StepReader& reader, const Search& search,
+                                                                       const GroupModel& whole) {
+  const auto offset_of = [&](const GroupModel& part) { return std::sqrt(squared_distance(part.centre, whole.centre)); };
+  const auto is_in_whole = [&](const Body& middle) {
+    const double density = whole.density_at(middle);
+    return density > 0 && std::ranges::none_of(search.models, [&](const FoundModel& other) {
+             return other.model.density_at(middle) > density;
+           });
+  };
+  std::optional<GroupModel> host;
+  for (const GroupModel& seed : search.seeds) {
+    const bool is_wide = seed.core_radius > whole.core_radius && offset_of(seed) > whole.core_radius;
+    if (is_wide && (!host || seed.mass > host->mass) && is_in_whole({seed.centre, seed.velocity})) host = seed;
+  }
+  if (!host) return std::nullopt;
+
+  Errand errand;
+  errand.set_kind(Errand::FIT);
+  for (const FoundModel& other : search.models) {
+    if (&other.model != &whole && other.model.overlaps(whole)) *errand.add_rivals() = to_wire(other.model);
+  }
+  const auto fit = [&](const GroupModel& model) -> std::optional<GroupModel> {
+    *errand.mutable_model() = to_wire(model);
+    const pb::GroupFindings found = GroupErrands::run(reader, {errand}).front();
+    return found.models().empty() ? std::nullopt : std::optional(from_wire(found.models(0)));
+  };
+  GroupModel nucleus = whole;
+  nucleus.reach = kReachOfANucleus * whole.core_radius;
+  const std::optional<GroupModel> satellite = fit(nucleus);
+  if (!satellite) return std::nullopt;
+  *errand.add_rivals() = to_wire(*satellite);
+  host = fit(*host);
+  if (!host || host->mass <= satellite->mass || offset_of(*host) <= nucleus.reach) return std::nullopt;
+  return std::pair(*host, *satellite);
+}
+
 }  // namespace
 
-std::vector<FoundModel> find_models(StepReader& reader) {
+Search find_models(StepReader& reader) {
   const std::vector<Errand> search = plan_search(reader);
   spdlog::debug("A catalogue searches {} boxes", search.size());
   const std::vector<pb::GroupFindings> seeds = GroupErrands::run(reader, search);
@@ -275,10 +312,31 @@ std::vector<FoundModel> find_models(StepReader& reader) {
     return search[index].share() * static_cast<double>(reader.commit().tally().count()) <= kSampleOfHosts;
   };
   Field field(reader);
+  std::vector<GroupModel> of_hosts;
   for (size_t index = 0; index < search.size(); ++index) {
-    for (const pb::GroupModel& seed : seeds[index].models()) field.sow(from_wire(seed));
+    for (const pb::GroupModel& seed : seeds[index].models()) {
+      field.sow(from_wire(seed));
+      if (is_for_hosts(index)) of_hosts.push_back(from_wire(seed));
+    }
     if (index + 1 == search.size() || is_for_hosts(index) != is_for_hosts(index + 1)) field.grow();
   }
+  return {field.harvest(), std::move(of_hosts)};
+}
+
+std::optional<std::vector<FoundModel>> split_models(StepReader& reader, const Search& search) {
+  constexpr size_t kMaxTried = 4;  // The thinnest samples show no more hosts.
+  Field field(reader);
+  for (size_t index = 0; index < search.models.size(); ++index) {
+    const FoundModel& found = search.models[index];
+    if (const auto parts = index < kMaxTried ? host_and_satellite_in(reader, search, found.model) : std::nullopt) {
+      field.sow(parts->first);
+      field.sow(parts->second);
+    } else {
+      field.replant(found, {found.model.centre, found.model.velocity});
+    }
+  }
+  if (field.has_settled()) return std::nullopt;
+  field.grow();
   return field.harvest();
 }
 

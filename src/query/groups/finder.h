@@ -17,8 +17,17 @@ struct FoundModel {
   std::vector<uint64_t> core_tracers;  // Likewise, of its most tightly bound ones.
 };
 
-// The heaviest comes first. Blocks, and throws as the reader does, or a 413 if there are too many particles or groups.
-std::vector<FoundModel> find_models(StepReader& reader);
+struct Search {
+  std::vector<FoundModel> models;  // The heaviest comes first.
+  std::vector<GroupModel> seeds;   // Those of the thinnest samples.
+};
+
+// Blocks, and throws as the reader does, or a 413 if there are too many particles or groups.
+Search find_models(StepReader& reader);
+
+// A model's centre moves to its densest place, so that of a cored host can end on a dense satellite. This fits such a
+// satellite first, and then the host with that rival. Returns nothing unless some model has become two in this way.
+std::optional<std::vector<FoundModel>> split_models(StepReader& reader, const Search& search);
 
 // `nuclei` has the centre and velocity of each model's group, or nothing if it proved to be none. Such a model is
 // dropped. Those from which it took much, or whose core misses their nucleus, grow again. Returns nothing if none does.

@@ -274,7 +274,8 @@ uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
     cells = (number("nmax", 14) + 1) * (number("lmax", 6) + 1) * (number("lmax", 6) + 1);
     columns = 2;
   }
-  const uint64_t bytes = parameters.text("format") == "png" ? cells / 2 : cells * columns * sizeof(double);
+  const uint64_t bytes =
+      parameters.text("format") == "png" ? cells / kUsualPixelsInAByte : cells * columns * sizeof(double);
   return series.rows() * (kBytesOfNames + bytes);
 }
 

@@ -392,7 +392,10 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
   if (rows && rows->salt() == revocations && rows->series() == series) return rows;
   lock.unlock();
   std::error_code ignored;
-  if (rows) fs::remove(path_of(id), ignored);  // Whoever still uses the old rows keeps their file.
+  if (rows) {
+    rows->give_up_path();
+    fs::remove(path_of(id), ignored);
+  }
   rows = std::make_shared<RowFile>(
       path_of(id), order.definition->rows(), revocations,
       RowFile::Subject{.series = series, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
@@ -436,7 +439,9 @@ void SeriesKeeper::tidy(ServerId self, Duration spare_copy_lasts) {
     std::erase_if(copies_, [&](const auto& entry) {
       const bool is_unused = now - entry.second.used >= spare_copy_lasts && entry.second.rows.use_count() <= 1 &&
                              now >= entry.second.unfit_until;
-      return is_unused || !orders_.find(entry.first).definition;
+      const bool goes = is_unused || !orders_.find(entry.first).definition;
+      if (goes && entry.second.rows) entry.second.rows->give_up_path();
+      return goes;
     });
     for (const auto& [id, copy] : copies_) in_use.insert(id);
   }

@@ -8,8 +8,9 @@ namespace driftwell::series_params {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kMaxRows = 100'000;
-constexpr uint64_t kMaxBytes = 1 << 30;     // Of one series. That is 10,000 tracks at 1,900 steps.
-constexpr uint64_t kMaxRowBytes = 9 << 20;  // 1,024 by 1,024 pixels, which is also the limit for JSON.
+constexpr uint64_t kMaxBytes = 1 << 30;      // Of one series. That is 10,000 tracks at 1,900 steps.
+constexpr uint64_t kMaxRowBytes = 9 << 20;   // 1,024 by 1,024 pixels, which is also the limit for JSON.
+constexpr uint64_t kUsualPixelsInAByte = 2;  // Of a PNG. One that is all noise takes a byte for each.
 constexpr uint64_t kBytesInACall = 4 << 20;
 constexpr uint64_t kDiskPerSeries = 6;  // One token's rows on a server may take this part of its room for answers.
 

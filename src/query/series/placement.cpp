@@ -12,8 +12,12 @@ using State = pb::SeriesState;
 
 bool may_keep(const pb::MemberEntry& member) { return member.barred().empty() && !member.server().is_guest(); }
 
+// The estimate is that of a usual series. Room is set aside for the worst one, since a series without room never ends.
 uint64_t bytes_of_rows(const SeriesOrder& order) {
-  return order.state.bytes() > 0 ? order.state.bytes() : order.estimated_bytes;
+  if (order.state.bytes() > 0) return order.state.bytes();
+  const auto asks_for_pictures = [](const auto& given) { return given.name() == "format" && given.value() == "png"; };
+  return order.estimated_bytes *
+         (std::ranges::any_of(order.definition->parameters(), asks_for_pictures) ? kUsualPixelsInAByte : 1);
 }
 
 // No list shows these, so their owner must learn of them here.
@@ -108,15 +112,16 @@ State admitted(const pb::ClusterConfig& config, const SeriesRooms& rooms, std::s
   State state = order.state;
   state.clear_without_room();
   const std::vector<ServerId> servers = ranking(config, state);
+  const uint64_t needed = bytes_of_rows(order);
   std::vector<uint64_t> free;
   for (const ServerId server : servers) {
-    if (free.emplace_back(free_bytes(server)) < order.estimated_bytes) state.add_without_room(server);
+    if (free.emplace_back(free_bytes(server)) < needed) state.add_without_room(server);
   }
   std::ranges::sort(free, std::greater());
   const uint64_t most = free.empty() ? UINT64_MAX : free[std::min(free.size(), kKeepers) - 1];
-  if (most >= order.estimated_bytes) return state;
+  if (most >= needed) return state;
   throw HttpError(413, "this series would take about {} MiB, and the servers' disks allow {} MiB; raise every{}",
-                  order.estimated_bytes >> 20, most >> 20,
+                  needed >> 20, most >> 20,
                   others.empty() ? "" : ", or look at your series and " + advice_to_delete(config, others, owner));
 }
 

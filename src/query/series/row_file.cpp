@@ -20,6 +20,12 @@ RowFile::RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt, Subje
 
 void RowFile::reload() {
   const std::lock_guard lock(mutex_);
+  load();
+}
+
+void RowFile::load() {
+  if (!owns_path_) return;
+  has_flaw_ = true;  // Until all of this has succeeded.
   offsets_.clear();
   std::ofstream(path_, std::ios::app).close();
   file_ = std::make_unique<OpenFile>(path_, OpenFile::Access::append);
@@ -29,6 +35,7 @@ void RowFile::reload() {
     end += sizeof(Header) + record->second.size();
   }
   if (end < file_->size()) cut_off_at(end);
+  has_flaw_ = false;
   sync_if_whole();  // Its writer may have died before it could.
 }
 
@@ -86,6 +93,7 @@ uint64_t RowFile::bytes() const {
 
 void RowFile::add(uint32_t row, ByteView contents) {
   const std::lock_guard lock(mutex_);
+  if (has_flaw_ || !file_->is_at(path_)) load();
   if (row >= rows_ || offsets_.contains(row)) return;
   const uint64_t offset = file_->size();
   ByteWriter header;
@@ -104,7 +112,7 @@ Bytes RowFile::read(uint32_t row) {
   const std::lock_guard lock(mutex_);
   auto record = offsets_.contains(row) ? record_at(offsets_.at(row)) : std::nullopt;
   if (record && record->first == row) return std::move(record->second);
-  offsets_.erase(row);
+  if (offsets_.erase(row) > 0) has_flaw_ = true;
   throw DiskError("row {} of {} is damaged", row, path_.string());
 }
 

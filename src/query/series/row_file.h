@@ -3,6 +3,7 @@
 // synced: the step needs the disk, and an open series makes up for lost rows by itself.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -30,6 +31,8 @@ class RowFile {
 
   // Reads whatever file has the path now, as the constructor does.
   void reload();
+  // From now on the path may belong to other rows. Whoever still uses these keeps the file that is open.
+  void give_up_path() { owns_path_ = false; }
 
   uint64_t salt() const { return salt_; }
   uint64_t series() const { return subject_.series; }
@@ -38,7 +41,8 @@ class RowFile {
   bool is_whole() const;
   uint64_t bytes() const;
 
-  // Does nothing if it has that row.
+  // Does nothing if it has that row. A row counts only behind intact ones, so a file that has shown a flaw, or was
+  // cut, removed or replaced, is read again first.
   void add(uint32_t row, ByteView contents);
   // If the row is damaged, this forgets it and throws.
   Bytes read(uint32_t row);
@@ -52,6 +56,7 @@ class RowFile {
 
   uint64_t unnamed_checksum(uint32_t row, ByteView contents) const { return checksum(contents) + salt_ + row; }
   std::optional<std::pair<uint32_t, Bytes>> record_at(uint64_t offset) const;
+  void load();
   void cut_off_at(uint64_t size);
   void sync_if_whole();
 
@@ -62,6 +67,8 @@ class RowFile {
   mutable std::mutex mutex_;
   std::unique_ptr<OpenFile> file_;
   std::map<uint32_t, uint64_t> offsets_;
+  bool has_flaw_ = false;
+  std::atomic<bool> owns_path_ = true;
 };
 
 }  // namespace driftwell

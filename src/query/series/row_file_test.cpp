@@ -40,6 +40,42 @@ TEST_F(RowFileTest, ForgetsARowThatHasRottedAndTakesItAgain) {
   EXPECT_EQ(file.read(2), "again");
 }
 
+TEST_F(RowFileTest, BecomesWholeOnDiskAfterAnyDamageWhileItIsOpen) {
+  const std::map<std::string, std::function<void()>> damages{
+      {"cut", [&] { std::filesystem::resize_file(path, 174); }},
+      {"grown", [&] { std::ofstream(path, std::ios::app) << "junk"; }},
+      {"removed", [&] { std::filesystem::remove(path); }},
+      {"replaced",
+       [&] {
+         std::filesystem::copy(path, path.string() + ".copy");
+         std::filesystem::rename(path.string() + ".copy", path);
+       }},
+      {"rotted", [&] { std::fstream(path, std::ios::in | std::ios::out).seekp(150).put('!'); }}};
+  for (const auto& [name, damage] : damages) {
+    SCOPED_TRACE(name);
+    std::filesystem::remove(path);
+    RowFile file(path, 10, 7);
+    for (const uint32_t row : {0, 1, 2}) file.add(row, Bytes(100, 'a'));
+    damage();
+    if (name == "rotted") {
+      EXPECT_THROW(file.read(1), DiskError);
+    }
+    for (uint32_t row = 0; row < 10; ++row) file.add(row, Bytes(100, 'a'));
+    EXPECT_TRUE(file.is_whole());
+    EXPECT_TRUE(RowFile(path, 10, 7).is_whole());
+  }
+}
+
+TEST_F(RowFileTest, LeavesItsSuccessorsFileAlone) {
+  RowFile old(path, 10, 7);
+  old.give_up_path();
+  std::filesystem::remove(path);
+  RowFile(path, 10, 8).add(0, "new");
+  old.add(1, "old");
+  EXPECT_EQ(old.read(1), "old");
+  EXPECT_EQ(RowFile(path, 10, 8).read(0), "new");
+}
+
 TEST_F(RowFileTest, RowsDoNotCountWithAnotherSalt) { EXPECT_EQ(count_rows(RowFile(path, 10, 8).held()), 0U); }
 
 TEST_F(RowFileTest, RowsCountOnlyForTheirSeriesUnlessAnOlderReleaseWroteThem) {

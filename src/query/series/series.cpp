@@ -109,6 +109,12 @@ HttpResponse Series::answer_list(const PoolAccess& pool, const HttpRequest& requ
   return json_response({{"series", list}});
 }
 
+bool Series::has_any_of(const std::string& owner) {
+  orders_.catch_up();
+  return std::ranges::any_of(orders_.undeleted(),
+                             [&](const SeriesOrder& order) { return order.definition->owner() == owner; });
+}
+
 HttpRequest Series::naming_its_run(HttpRequest request) {
   if (!request.captures.contains("id") || id_in(request) == 0) return request;
   const bool names_run = request.captures.contains("run"), is_deletion = request.method == "DELETE";

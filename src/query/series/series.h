@@ -25,6 +25,9 @@ class Series {
   // A series stays with its run when another becomes the default. This gives the request with that run named.
   HttpRequest naming_its_run(HttpRequest request);
 
+  // Whether the pool has a series of this token, in any run. Throws a 503 unless a majority answers.
+  bool has_any_of(const std::string& owner);
+
   // Any thread. Never blocks.
   Handover handover(const Leaver& leaver) { return handover_.of(leaver); }
 

@@ -6,7 +6,6 @@ import resource
 from concurrent.futures import ThreadPoolExecutor
 
 from support.consortium import Consortium
-from support.known_issue import known_issue
 from support.program import BINARY
 from support.stored_steps import wait_for_step
 
@@ -31,5 +30,7 @@ def test_many_queries_at_once_exhaust_no_memory(tmp_path):
         wait_for_step(labs, 0)
         with ThreadPoolExecutor(120) as threads:
             statuses = set(threads.map(ask_for_picture, range(480)))
-        with known_issue("queries-exhaust-a-limited-address-space", always=False):
-            assert statuses <= {200, 429, 503}
+        assert 200 in statuses and statuses <= {200, 429, 503}
+        for name in "abc":
+            log = labs.log(name).read_text()
+            assert "bad_alloc" not in log and "cannot start a thread" not in log
