@@ -123,7 +123,7 @@ def test_the_heavy_stars_of_a_cluster_are_no_centres(run_of, count):
     np.testing.assert_allclose(run_of(cluster).centres(count=16).centres, [(0, 0, 0)], atol=0.4)
 
 
-@pytest.mark.parametrize("radius, mass_of_stars", [(0.5, 0.05), (0.5, 0.3), (1, 0), (2, 0)])
+@pytest.mark.parametrize("radius, mass_of_stars", [(0.5, 0.05), (0.5, 0.3), (1, 0), (2, 0), (5, 0), (10, 0), (10, 0.1)])
 def test_close_black_holes_hold_their_stars_together(run_of, radius, mass_of_stars):
     run = run_of(three_holes(np.random.default_rng(1), radius, mass_of_stars))
     assert run.groups().counts == pytest.approx([run.bound().bound_count], rel=0.03)

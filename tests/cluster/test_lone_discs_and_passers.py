@@ -3,16 +3,7 @@
 import numpy as np
 import pytest
 
-from support.spheres import host_with, plummer, run_of
-
-
-def kuzmin_disc(rng, count):
-    radii, angles = np.sqrt((1 - rng.uniform(0, 0.9, count)) ** -2 - 1), rng.uniform(0, 2 * np.pi, count)
-    speeds = 0.9 * radii / (1 + radii**2) ** 0.75
-    warmth = np.hypot(0.1 * speeds, 0.15 / (1 + radii**2) ** 0.4)
-    positions = np.c_[radii * np.cos(angles), radii * np.sin(angles), rng.normal(0, 0.1, count)]
-    rotation = np.c_[-speeds * np.sin(angles), speeds * np.cos(angles), np.zeros(count)]
-    return positions, rotation + rng.normal(size=(count, 3)) * warmth[:, None], np.full(count, 1 / count)
+from support.spheres import disc_with, host_with, kuzmin_disc, plummer, run_of
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -55,3 +46,28 @@ def test_a_passer_does_not_move_its_hosts_centre(start_pool, tmp_path):
     assert found.bound_count < 3150
     assert found.centre == pytest.approx(alone.centre, abs=0.1)
     assert found.velocity == pytest.approx(alone.velocity, abs=0.02)
+
+
+@pytest.mark.parametrize("escape_speeds, mass", [(0.8, 1.3), (1.3, 1), (1.65, 1)])
+def test_a_compact_satellite_is_part_of_its_host_only_below_the_escape_speed(start_pool, tmp_path, escape_speeds, mass):
+    rng = np.random.default_rng(1)
+    host, (positions, velocities, masses) = plummer(rng, 3000, 1, 3), plummer(rng, 900, 0.3, 0.1)
+    speed = escape_speeds * np.sqrt(2 * 1.3 / np.hypot(3, 3))
+    satellite = positions + (3, 0, 0), velocities + (0, speed, 0), masses
+    run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, satellite)))
+    assert run.bound().mass == pytest.approx(mass, rel=0.02)
+
+
+@pytest.mark.parametrize("seed, mass, scale, distance", [(0, 0.3, 0.35, 3), (0, 0.15, 0.1, 1), (1, 0.2, 0.3, 4)])
+def test_a_cored_host_and_its_heavy_satellite_are_two_groups(start_pool, tmp_path, seed, mass, scale, distance):
+    scene = host_with(np.random.default_rng(seed), int(4000 * mass), mass, scale, distance)
+    assert run_of(start_pool, tmp_path, *scene).groups().masses == pytest.approx([1, mass], rel=0.05)
+
+
+@pytest.mark.parametrize("scale, distance", [(0.1, 2), (0.2, 4)])
+def test_a_satellite_in_a_disc_gets_nothing_that_the_tide_would_take(start_pool, tmp_path, scale, distance):
+    run = run_of(start_pool, tmp_path, *disc_with(np.random.default_rng(0), 180, scale, distance))
+    members = run.particles(group=2)
+    assert (members.ids > 6000).sum() > 160
+    assert np.linalg.norm(members.coordinates - (distance, 0, 0), axis=1).max() < distance / 2
+    assert run.groups().masses.sum() == pytest.approx(1.03, rel=0.02)

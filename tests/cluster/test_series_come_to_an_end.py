@@ -4,10 +4,11 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import driftwell as client
+from support import pool
 from support.program import wait_until
 from support.queries import fetch, target
 from support.runs import Runs
-from support.stored_steps import pool_of, wait_for_step
+from support.stored_steps import get_json, pool_of, wait_for_step
 from support.wrong_rounding import SIDE_RUNS, rounding_wrongly
 
 
@@ -141,6 +142,24 @@ def test_a_series_is_accepted_only_with_room_and_leaves_some_to_other_tokens(tmp
         for token, count in (ada, accepted), (bob, 1):
             wait_until(lambda: [one["stage"] for one in json.loads(ask(token, "/v1/series").body)["series"]]
                        == ["whole"] * count, "all accepted series")
+
+
+def test_a_series_of_pictures_is_accepted_only_with_room_for_a_byte_a_pixel(tmp_path):
+    def accepts(rows, query):
+        path = f"/v1/series?query=projection&from=1&to={rows}&{query}"
+        answer = wait_until(lambda: (got := labs.request("a", path, b"")).status not in (429, 503) and got, path)
+        assert answer.status in (202, 413)
+        return answer.status == 202
+
+    with pool_of(tmp_path, "abc", "--disk", "200MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=200", "--steps", 0)
+        wait_for_step(labs, 0)
+        frames = next(rows for rows in range(40, 0, -1) if accepts(rows, "pixels=1024&format=png"))
+        (movie,) = get_json(labs, "/v1/series")["series"]
+        url = f"{labs.servers['a'].url}/v1/series/{movie['id']}"
+        wait_until(lambda: pool.ask(url, labs.token, None, 30, "DELETE").status == 200, "its deletion")
+        # Each of these maps takes 1 MiB, as a picture of that size does if it is all noise.
+        assert accepts(frames, "pixels=512,256")
 
 
 def test_a_series_whose_step_since_lies_beyond_the_end_is_blocked(start_pool):

@@ -8,7 +8,7 @@ import pytest
 
 import driftwell as package
 from support.file_faults import with_file_faults
-from support.program import BINARY, driftwell, wait_until
+from support.program import BINARY, driftwell, evolve_digests, wait_until
 from support.stored_steps import get_json, pool_of, wait_for_step
 
 IC = "plummer:n=2000,seed=7"
@@ -57,6 +57,26 @@ def test_a_file_whose_holders_are_away_is_not_said_to_be_gone(tmp_path):
         for server in labs.servers:
             wait_until(lambda: labs.request_succeeds(server, "/v1/runs?current=1"), "a leader")
             assert labs.request(server, f"/v1/snapshots/{name}").status == 503
+
+
+def test_a_doubt_that_is_settled_leaves_the_snapshots_that_were_written_meanwhile(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 1, "--snapshot-every", 2)
+        wait_for_step(labs, 1)
+        labs.operate("revoke", "lab", "d")
+        labs.servers.pop("d").kill()
+        labs.operate("resume", "--steps", 2)
+        digest = wait_for_step(labs, 2)["digest"]
+        wait_until(lambda: not get_json(labs, "/v1/snapshots")["pending"], "the snapshots")
+        paths = sorted(tmp_path / file["name"] for file in files_of_step_2(labs))
+        assert {mark_in(path) for path in tmp_path.glob("*/snapshots/*/snapshot_000002.*.hdf5")} == {"unconfirmed"}
+        labs.operate("recheck")
+        for name in labs.servers:
+            wait_until(lambda: labs.request_succeeds(name, "/v1/runs?current=1"), "the verdict")
+            for path in paths:
+                path.write_bytes(labs.request(name, f"/v1/snapshots/{path.name}").body)
+                assert mark_in(path) == ""
+        assert evolve_digests(paths[0], 0) == [digest]
 
 
 def test_a_later_doubt_goes_into_a_downloaded_snapshot_and_all_that_follows_from_it(tmp_path):

@@ -1,17 +1,14 @@
-"""A group's mass changes steadily while two galaxies coalesce."""
-
-import pytest
+"""After a passage, a catalogue that starts from that step holds what each galaxy still binds."""
 
 import driftwell as client
 from support.known_issue import known_issue
 
-MODEL = ("encounter:n=6000,seed=11,2.separation=70,2.mass_factor=0.7,2.pericentre=15,2.eccentricity=0.7,"
-         "2.inclination=120")
+MODEL = "encounter:n=4000,2.separation=60,2.mass_factor=1,2.pericentre=20,seed=3"
 
 
-def test_the_heavier_group_keeps_the_debris_of_its_partner(start_pool):
-    pool = start_pool("--ic", MODEL, "--substeps", 60, "--steps", 16, "--keep-every", 1, "--servers", 2, "--stay")
-    run = client.connect(pool.servers[0].url, pool.token, progress=False)
-    before, after = (run.wait(step).groups().masses[0] for step in (15, 16))
+def test_disturbed_haloes_are_in_groups_in_the_step_since(start_pool):
+    pool = start_pool("--ic", MODEL, "--substeps", 60, "--steps", 4, "--servers", 2, "--stay")
+    step = client.connect(pool.servers[0].url, pool.token, progress=False).wait(4)
+    listed, bound = step.groups(since=4).masses.sum(), step.bound(galaxy=1).mass + step.bound(galaxy=2).mass
     with known_issue("a-shared-halo-comes-and-goes"):
-        assert after == pytest.approx(before, rel=0.15)
+        assert listed > 0.9 * bound

@@ -5,7 +5,6 @@ import numpy as np
 import driftwell as client
 from support.known_issue import known_issue
 from support.snapshots import write_hdf5
-from support.spheres import host_with, run_of
 from support.workloads import Workload, blob, three_holes
 
 
@@ -21,20 +20,10 @@ def test_a_satellite_as_wide_as_its_host_is_found(start_pool, tmp_path):
 
 
 def test_the_tracers_of_black_holes_on_a_wide_orbit_are_in_groups(start_pool, tmp_path):
-    world = three_holes(np.random.default_rng(1), 10, 0)
+    world = three_holes(np.random.default_rng(1), 30, 0)
     pool = start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", world), *Workload(world, 0.02, 1e-7).flags(),
                       "--steps", 0, "--stay")
     run = client.connect(pool.servers[0].url, pool.token, progress=False)
     listed, bound = run.groups().counts.sum(), run.bound().bound_count
     with known_issue("groups-miss-wide-black-holes"):
         assert listed > 0.95 * bound
-
-
-def test_a_cored_host_and_its_heavy_satellite_are_two_groups(start_pool, tmp_path):
-    rng = np.random.default_rng(0)
-    run = run_of(start_pool, tmp_path, *host_with(rng, 1200, 0.3, 0.35, 3))
-    assert run.bound(id_range=[1, 4000]).bound_count > 3800
-    assert run.bound(id_range=[4001, 5200]).bound_count > 1100
-    count = len(run.groups().ids)
-    with known_issue("groups-merge-a-cored-host"):
-        assert count == 2
