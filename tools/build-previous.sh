@@ -1,20 +1,34 @@
 #!/bin/bash
 # Usage: build-previous.sh JOBS
 # Builds earlier releases from the history, for the tests of upgrades: 0.5 as build/previous/build/bin/driftwell, and
-# 0.6 likewise in build/previous-0.6.
+# the later ones likewise in build/previous-0.6 and build/previous-0.7.
+# Those folders are links into the user's cache, so a release is built once for each compiler and set of libraries.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 jobs=$1
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/driftwell/releases
+
+toolchain() {
+  c++ --version
+  # shellcheck disable=SC2046 # One word for each package.
+  dpkg-query --show $(tools/install-packages.sh --list build previous | tr '|' ' ') 2>/dev/null || true
+}
 
 build_release() (
-  local commit=$1 version=$2 folder=$3
-  [ "$("$folder/build/bin/driftwell" --version 2>/dev/null | cut -d' ' -f2)" != "$version" ] || return 0
-  rm -rf "$folder"
-  mkdir -p "$folder"
-  git archive "$commit" | tar -x -C "$folder"
-  cd "$folder"
-  cmake --preset release --log-level=WARNING
-  cmake --build build --parallel "$jobs" --target driftwell
+  local commit=$1 link=$2 folder=$cache/$1-$key
+  exec 9>"$folder.lock"
+  flock 9
+  if [ ! -e "$folder/built" ]; then
+    rm -rf "$folder"
+    mkdir "$folder"
+    git archive "$commit" | tar -x -C "$folder"
+    (cd "$folder" && cmake --preset release --log-level=WARNING)
+    cmake --build "$folder/build" --parallel "$jobs" --target driftwell
+    find "$folder/build" \( -name '*.o' -o -name '*.a' \) -delete
+    touch "$folder/built"
+  fi
+  rm -rf "$link"
+  ln -s "$folder" "$link"
 )
 
 if ! git cat-file -e eb82e7a 2>/dev/null; then
@@ -22,5 +36,8 @@ if ! git cat-file -e eb82e7a 2>/dev/null; then
   exit 0
 fi
 tools/install-packages.sh previous
-build_release eb82e7a 0.5.0 build/previous
-build_release 0b7dbf46 0.6.0 build/previous-0.6
+mkdir -p "$cache" build
+key=$(toolchain | sha256sum | cut -c1-12)
+build_release a412eb5d build/previous-0.7
+build_release 0b7dbf46 build/previous-0.6
+build_release eb82e7a build/previous

@@ -1,12 +1,17 @@
 #!/bin/sh
-# Usage: install-packages.sh GROUP...
+# Usage: install-packages.sh [--list] GROUP...
 # Installs the packages of those groups of packages.txt that this machine lacks. Does nothing if it lacks none.
-# It never removes a package: if apt would have to, it installs nothing and fails.
+# It never removes a package: if apt would have to, it installs nothing and fails. --list only prints the groups' packages.
 set -eu
 
 wanted=$(awk -v groups=" $* " '
   /^\[/ { on = index(groups, " " substr($1, 2, length($1) - 2) " "); next }
   on { sub(/#.*/, ""); print }' "$(dirname "$0")/packages.txt")
+
+if [ "$1" = --list ]; then
+  echo "$wanted"
+  exit 0
+fi
 
 if ! command -v dpkg-query >/dev/null; then
   echo "This is not Debian, so nothing was installed. The libraries needed are in tools/packages.txt." >&2
