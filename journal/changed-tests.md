@@ -645,3 +645,7 @@ Each change that accepts more was in a commit of tests alone. The other commits 
 Three of those steps are for waypoints, which make a late answer rarer but do not end it. The changelog and the guide to storage state these costs, but some users of small disks lose by them.
 
 The rows of P338 and P247 have since got links to those conditions, as the reviewer asked.
+
+## Release 0.8
+
+- The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
