@@ -114,6 +114,19 @@ constexpr VersionConstants kVersions[] = {
      .has_shortcuts = true,
      .sums_whole_masses = true,
      .shares_direct_sums = true},
+    // Version 12 has the same forces. Its built-in galaxies differ (dynamics/galaxy/models.h).
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
+     .lower = {.tolerance = 7e-4, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15,
+     .most_cancellation = 8,
+     .may_sum_directly = true,
+     .keeps_remainders = true,
+     .guards_only_where_needed = true,
+     .heeds_weakest_field = true,
+     .has_shortcuts = true,
+     .sums_whole_masses = true,
+     .shares_direct_sums = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
