@@ -48,6 +48,11 @@ std::string KeyValues::choice(const std::string& key, const std::vector<std::str
   return text;
 }
 
+std::string KeyValues::text(const std::string& key, const std::string& fallback) {
+  known_.push_back(key);
+  return has(key) ? given_.at(key) : fallback;
+}
+
 KeyValues KeyValues::take_group(const std::string& prefix, const std::string& part) {
   KeyValues group;
   group.name_ = name_;
@@ -61,9 +66,15 @@ KeyValues KeyValues::take_group(const std::string& prefix, const std::string& pa
 
 void KeyValues::refuse_unknown() const {
   for (const auto& [key, value] : given_) {
-    if (std::ranges::count(known_, key) == 0) {
-      throw InputError("{} has no parameter '{}'; it takes {}", subject_, key, fmt::join(known_, ", "));
+    if (std::ranges::count(known_, key) > 0) continue;
+    if (std::ranges::count(mentioned_, key) > 0) {
+      throw InputError("{} has no parameter '{}' beside its other keys; with those it takes {}", subject_, key,
+                       fmt::join(known_, ", "));
     }
+    std::vector<std::string> keys = known_;
+    std::ranges::copy_if(mentioned_, std::back_inserter(keys),
+                         [&](const std::string& other) { return std::ranges::count(known_, other) == 0; });
+    throw InputError("{} has no parameter '{}'; it takes {}", subject_, key, fmt::join(keys, ", "));
   }
 }
 

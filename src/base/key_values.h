@@ -26,6 +26,11 @@ class KeyValues {
   uint64_t whole(const std::string& key, double fallback, double min, double max);
   // The first of the choices is the fallback.
   std::string choice(const std::string& key, const std::vector<std::string>& choices);
+  std::string text(const std::string& key, const std::string& fallback);
+  // Names keys that the subject takes only with or without certain others, for the message of `refuse_unknown`.
+  void mention(std::initializer_list<const char*> keys) {
+    mentioned_.insert(mentioned_.end(), keys.begin(), keys.end());
+  }
 
   // Removes the keys that start with `prefix`, and returns them without it. Their messages also name `part`.
   KeyValues take_group(const std::string& prefix, const std::string& part);
@@ -47,6 +52,7 @@ class KeyValues {
   std::string subject_;
   std::map<std::string, std::string> given_;
   std::vector<std::string> known_;
+  std::vector<std::string> mentioned_;
 };
 
 }  // namespace driftwell

@@ -28,7 +28,7 @@ constexpr double kCollapseStepOverAdvised = 0.5;
 
 constexpr double kShareInABody = 0.99;  // Of the mass, within ExtendedBody::radius.
 
-constexpr uint32_t kPhysicsVersionOf0_6 = 10;
+constexpr uint32_t kPhysicsVersionOf0_6 = 10, kPhysicsVersionOf0_7 = 11;
 
 // Every server looks at every block, and a slice should hold many.
 constexpr uint64_t kMaxBlocks = 300'000;
@@ -131,7 +131,8 @@ size_t most_types_in(const std::string& ic) {
 }
 
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version) {
-  if (!asked_physics_version || *asked_physics_version > kPhysicsVersionOf0_6) return ModelDefaults::current;
+  if (!asked_physics_version || *asked_physics_version > kPhysicsVersionOf0_7) return ModelDefaults::current;
+  if (*asked_physics_version == kPhysicsVersionOf0_7) return ModelDefaults::of_0_7;
   return *asked_physics_version == kPhysicsVersionOf0_6 ? ModelDefaults::of_0_6 : ModelDefaults::before_0_6;
 }
 
@@ -139,9 +140,22 @@ std::string with_newest_version(const std::string& ic, ModelDefaults defaults) {
   const std::string name = ic.substr(0, ic.find(':'));
   if ((name != "encounter" && name != "galaxy") || KeyValues("model", ic).has("version")) return ic;
   const int version = defaults == ModelDefaults::current  ? galaxy::kModelVersion
+                      : defaults == ModelDefaults::of_0_7 ? galaxy::kFirstVersionAtRestAtAnySize
                       : defaults == ModelDefaults::of_0_6 ? galaxy::kFirstVersionAtRest
                                                           : galaxy::kFirstVersionAtRest - 1;
   return with_entry(ic, fmt::format("version={}", version));
+}
+
+std::string with_surroundings(const std::string& ic, const ExternalPotentials& external, bool has_own_softenings) {
+  if (!has_physical_defaults(ic)) return ic;
+  KeyValues given("model", ic);
+  if (given.whole("version", 1, 1, galaxy::kModelVersion) < galaxy::kFirstVersionAmongOthers) return ic;
+  std::string text = ic;
+  if (!external.empty() && !given.has("external"))
+    text = with_entry(text, "external=" + galaxy::external_as_value(external));
+  if (!has_own_softenings && given.name() == "encounter" && !given.has("fine_companions"))
+    text = with_entry(text, "fine_companions=shared");
+  return text;
 }
 
 bool is_benchmarks_step(const std::string& ic, double dt) try {
@@ -208,6 +222,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
   }
   time_step_ = std::move(recipe.time_step);
   defaults_.dt = time_step_(smallest_softening_, 1, false);
+  defaults_.external = recipe.external;
   benchmark_step_ = recipe.benchmark_step;
   is_benchmark_ = recipe.is_benchmark;
   check_ = std::move(recipe.check);

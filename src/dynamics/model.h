@@ -18,7 +18,7 @@ bool is_model(const std::string& ic);
 
 // The models' defaults differ between releases. Whoever asks for an older physics version wants the bits of an older
 // program, and so gets that program's defaults too.
-enum class ModelDefaults : uint8_t { current, of_0_6, before_0_6 };
+enum class ModelDefaults : uint8_t { current, of_0_7, of_0_6, before_0_6 };
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version);
 
 // Whether the model's defaults are those of a real galaxy. Its keys `unit_length` and `unit_mass` then convert them.
@@ -33,6 +33,10 @@ std::string with_entry(const std::string& ic, const std::string& entry);
 // A model's text that names no version means the first version, because that is how older runs have stored it. This
 // adds the newest version to such a text, as a user means it for a new run. Throws InputError.
 std::string with_newest_version(const std::string& ic, ModelDefaults defaults = ModelDefaults::current);
+
+// Adds to a new run's text what the model must know of the run's physics: its external potentials, and whether the
+// softenings are the model's own. The text's own keys win, and older versions need neither. Throws InputError.
+std::string with_surroundings(const std::string& ic, const ExternalPotentials& external, bool has_own_softenings);
 
 // Whether a stored model's text is that of the benchmark, and `dt` its default step, which is too long for science.
 bool is_benchmarks_step(const std::string& ic, double dt);
@@ -57,7 +61,7 @@ class Model {
   uint64_t count() const { return extent_.count; }
   const std::array<uint64_t, kTypes>& type_counts() const { return type_counts_; }
   const InputExtent& extent() const { return extent_; }
-  // The softening, dt and G that suit the model. Has no grid.
+  // The softening, dt, G and external potentials that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
   // The default softenings with the galaxies that `alone` leaves out. 0 for a type that none of them has.
   const std::array<double, kTypes>& softening_of_whole() const { return softening_of_whole_; }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "dynamics/component.h"
+#include "world/external_potential.h"
 
 namespace driftwell {
 
@@ -19,6 +20,7 @@ constexpr double kMaxModelParticles = 1e12;  // Their numbers fit below the gala
 constexpr uint8_t kHaloType = 1;
 constexpr uint8_t kDiscType = 2;
 constexpr uint8_t kBulgeType = 3;
+constexpr uint8_t kCompanionType = 4;  // For a component that is too fine to share its usual type's softening.
 
 // The mass profiles of an encounter's galaxies whose particles come from elsewhere, by their numbers.
 using ImportedGalaxies = std::map<uint64_t, Profile>;
@@ -45,6 +47,7 @@ struct Recipe {
   // The benchmark's step, scaled to this model. Before release 0.6 it was the default of the spheres too.
   std::optional<double> benchmark_step;
   bool is_benchmark = false;
+  ExternalPotentials external;  // Those for which it was made.
   DriftCure drift_cure = DriftCure::none;
   // Does the checks that are too slow to repeat whenever the model's text is read. Throws InputError. May be empty.
   std::function<void()> check;

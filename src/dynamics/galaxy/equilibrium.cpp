@@ -18,6 +18,8 @@ double spline_density(double u) {
   return u < 1 ? 2 * (1 - u) * (1 - u) * (1 - u) : 0;
 }
 
+bool has_flattened_host(const GalaxyShape& shape) { return shape.host && !shape.host->is_spherical(); }
+
 PoissonSolver make_solver(double G, const GalaxyShape& shape, double black_hole_radius) {
   // The margin leaves room for the flattening of the spheroids, and for the corners of the disc's tables.
   constexpr double kOutermostOverEdge = 2;
@@ -29,7 +31,8 @@ PoissonSolver make_solver(double G, const GalaxyShape& shape, double black_hole_
     edge = std::max(edge, black_hole_radius);
   }
   const double order = shape.disc ? kMultipolesPerDiscAspect * shape.disc->scale / shape.disc->height : 0;
-  return {G, innermost, kOutermostOverEdge * edge, static_cast<size_t>(order)};
+  return {G, innermost, kOutermostOverEdge * edge,
+          std::max(static_cast<size_t>(order), has_flattened_host(shape) ? kMultipolesInFlattenedHost : 0)};
 }
 
 class Iteration {
@@ -37,6 +40,7 @@ class Iteration {
   Iteration(double G, const GalaxyShape& shape, double black_hole_softening)
       : G_(G), shape_(shape), solver_(make_solver(G, shape, kSplineRadiusInSoftenings * black_hole_softening)) {
     if (shape.disc) disc_.emplace(G, *shape.disc);
+    if (shape.host) host_ = solver_.tabulate(*shape.host);
     black_hole_density_ = solver_.sample([&](double R, double z) {
       return spline_density(std::sqrt(R * R + z * z) / (kSplineRadiusInSoftenings * black_hole_softening));
     });
@@ -44,10 +48,11 @@ class Iteration {
 
   Equilibrium run() {
     update_potential();
-    // Without a disc the galaxy is spherical, and that first potential is already the answer.
-    for (int iteration = 0; disc_ && iteration < kFittingIterations + kSettlingIterations; ++iteration) {
-      disc_->respond_to(potential_);
-      if (iteration < kFittingIterations) disc_->improve_fit();
+    // For a spherical galaxy that first potential is already the answer.
+    const bool is_spherical = !disc_ && !has_flattened_host(shape_);
+    for (int iteration = 0; !is_spherical && iteration < kFittingIterations + kSettlingIterations; ++iteration) {
+      if (disc_) disc_->respond_to(potential_);
+      if (disc_ && iteration < kFittingIterations) disc_->improve_fit();
       update_potential();
     }
 
@@ -84,7 +89,9 @@ class Iteration {
     if (shape_.bulge) add(spheroid_density(*shape_.bulge, potentials), shape_.bulge->mass);
     if (disc_) add(solver_.sample([&](double R, double z) { return disc_->density(R, z); }), shape_.disc->mass);
     if (shape_.black_hole_mass > 0) add(black_hole_density_, shape_.black_hole_mass);
-    potential_ = std::make_shared<const Potential>(solver_.solve(total));
+    Potential potential = solver_.solve(total);
+    if (host_) potential += *host_;
+    potential_ = std::make_shared<const Potential>(std::move(potential));
   }
 
   double G_;
@@ -93,6 +100,7 @@ class Iteration {
   Samples radii_ = solver_.sample([](double R, double z) { return std::sqrt(R * R + z * z); });
   Samples black_hole_density_;
   std::optional<Disc> disc_;
+  std::optional<Potential> host_;
   std::shared_ptr<const Potential> potential_;
 };
 

@@ -1,6 +1,7 @@
-// Finds distribution functions for a galaxy's components that are in equilibrium in the potential of them all. As in
-// GalactICS (Kuijken and Dubinski 1995) and AGAMA (Vasiliev 2019), it alternates between computing the densities in the
-// present potential and the potential of those densities. It takes a few tenths of a second on one core.
+// Finds distribution functions for a galaxy's components that are in equilibrium in the potential of them all and of
+// any host. As in GalactICS (Kuijken and Dubinski 1995) and AGAMA (Vasiliev 2019), it alternates between computing the
+// densities in the present potential and the potential of those densities. It takes a few tenths of a second on one
+// core.
 #pragma once
 
 #include "dynamics/galaxy/shape.h"

@@ -24,6 +24,10 @@ constexpr double kSofteningInDiscHeights = 0.2;
 constexpr double kSofteningInSmallestScales = 0.1;
 constexpr double kSofteningInSpheroidScales = 0.01;  // Of the outer spheroid, in a galaxy with no disc.
 
+// A galaxy shares a softening down to this share of its own, since its force error depends only weakly on that, and
+// users select components by their usual types. See journal/galaxies-among-others.md.
+constexpr double kLeastShareOfHostsSoftening = 0.25;
+
 // The softened acceleration of a cusp peaks at about the value that the unsoftened one has at this radius.
 constexpr double kPeakRadiusInSoftenings = 1.5;
 
@@ -41,7 +45,10 @@ class LazyEquilibrium {
         refusal_ = error.what();
       }
     });
-    if (!refusal_.empty()) throw InputError("{}: {}", galaxy_.subject, refusal_);
+    if (!refusal_.empty()) {
+      throw InputError("{}: {}{}", galaxy_.subject, refusal_,
+                       galaxy_.shape.host ? "; the model's key external=none leaves --external out of that" : "");
+    }
     return equilibrium_;
   }
 
@@ -175,6 +182,54 @@ double greatest_acceleration(double G, const std::vector<Recipe::Part>& parts, d
   return G * (sum + kSplinePeakAcceleration * (black_hole + kNeighboursOnOneSide * heaviest) / (softening * softening));
 }
 
+using TypeSet = std::array<bool, kTypes>;
+
+TypeSet types_of(const GalaxyShape& shape) {
+  TypeSet types{};
+  types[kHaloType] = shape.halo.has_value();
+  types[kDiscType] = shape.disc.has_value();
+  types[kBulgeType] = shape.bulge.has_value();
+  types[kBlackHoleType] = shape.black_hole_mass > 0;
+  return types;
+}
+
+// Which type each component gets, and the default softenings.
+class SofteningPlan {
+ public:
+  SofteningPlan(const std::vector<GalaxyDescription>& galaxies, FineCompanions companions) {
+    const auto host = std::ranges::max_element(galaxies, {}, [](const auto& galaxy) { return galaxy.shape.mass(); });
+    if (companions == FineCompanions::apart && host != galaxies.end())
+      fine_below_ = kLeastShareOfHostsSoftening * host->default_softening();
+    for (const GalaxyDescription& galaxy : galaxies) {
+      if (is_fine(galaxy)) continue;
+      common_ = std::min(common_, galaxy.default_softening());
+      for (int type = 0; type < kTypes; ++type) is_common_[type] |= types_of(galaxy.shape)[type];
+    }
+    for (const GalaxyDescription& galaxy : galaxies) {
+      for (uint8_t usual = 0; usual < kTypes; ++usual) {
+        const uint8_t type = type_in(galaxy, usual);
+        if (!types_of(galaxy.shape)[usual] || is_common_[type]) continue;
+        fine_[type] = std::min(fine_[type] > 0 ? fine_[type] : HUGE_VAL, galaxy.default_softening());
+      }
+    }
+  }
+
+  double common() const { return common_; }
+  // 0 unless only fine companions have that type.
+  double of_fine_type(uint8_t type) const { return fine_[type]; }
+  uint8_t type_in(const GalaxyDescription& galaxy, uint8_t usual) const {
+    return is_fine(galaxy) && is_common_[usual] && usual != kBlackHoleType ? kCompanionType : usual;
+  }
+
+ private:
+  bool is_fine(const GalaxyDescription& galaxy) const { return galaxy.default_softening() < fine_below_; }
+
+  double fine_below_ = 0;
+  double common_ = INFINITY;
+  TypeSet is_common_{};
+  std::array<double, kTypes> fine_{};
+};
+
 }  // namespace
 
 portable::Direction read_angle(KeyValues& given, const std::string& key) {
@@ -212,18 +267,18 @@ std::vector<Profile> GalaxyDescription::mass_profiles() const {
   return profiles;
 }
 
-Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G) {
-  double suitable = INFINITY, scale = INFINITY;
-  for (const GalaxyDescription& galaxy : galaxies) {
-    suitable = std::min(suitable, galaxy.default_softening());
-    scale = std::min(scale, galaxy.shape.smallest_scale());
-  }
-  Recipe recipe{.softening = given.number("softening", suitable, 1e-5 * scale, 1e3 * scale)};
+Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G,
+                          FineCompanions companions) {
+  const SofteningPlan plan(galaxies, given.has("softening") ? FineCompanions::shared : companions);
+  double scale = INFINITY;
+  for (const GalaxyDescription& galaxy : galaxies) scale = std::min(scale, galaxy.shape.smallest_scale());
+  Recipe recipe{.softening = given.number("softening", plan.common(), 1e-5 * scale, 1e3 * scale)};
   for (const auto& [type, key] :
        {std::pair(kHaloType, "halo_softening"), std::pair(kDiscType, "disc_softening"),
         std::pair(kBulgeType, "bulge_softening"), std::pair(kBlackHoleType, "black_hole_softening")}) {
-    recipe.own_softenings[type] = given.number(key, 0, 1e-5 * scale, 1e3 * scale);
+    recipe.own_softenings[type] = given.number(key, plan.of_fine_type(type), 1e-5 * scale, 1e3 * scale);
   }
+  recipe.own_softenings[kCompanionType] = plan.of_fine_type(kCompanionType);
   const double hole_softening = recipe.softening_of(kBlackHoleType);
 
   std::vector<std::vector<Recipe::Part>> parts_by_galaxy;
@@ -231,6 +286,13 @@ Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyVal
   for (const GalaxyDescription& galaxy : galaxies) {
     equilibria.push_back(std::make_shared<LazyEquilibrium>(G, galaxy, hole_softening));
     std::vector<Recipe::Part>& parts = parts_by_galaxy.emplace_back(make_parts(galaxy, equilibria.back()));
+    for (Recipe::Part& part : parts) part.type = plan.type_in(galaxy, part.type);
+    if (std::ranges::count(parts, kCompanionType, &Recipe::Part::type) > 0) {
+      recipe.notes.push_back(fmt::format(
+          "galaxy {} needs a softening of {:.2g} where the others have {:.2g}, so its particles get type {} in place "
+          "of the types that those have",
+          galaxy.number, recipe.softening_of(kCompanionType), recipe.softening, kCompanionType));
+    }
     parts[0].profile.rows[0].escape_speed = escape_speed(G, parts, hole_softening);  // For the choice of the grid.
     recipe.size = std::max(recipe.size, parts[0].profile.radius_at(0.25));
     recipe.parts.insert(recipe.parts.end(), parts.begin(), parts.end());

@@ -28,8 +28,14 @@ struct GalaxyDescription {
   uint64_t number = 0;  // Its label in the IDs.
 };
 
-// The default softening is the smallest that suits any of the galaxies, unless `given` has another. Throws InputError.
-Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G);
+// A softening belongs to a type of particle. A companion that needs a far smaller one than the heaviest galaxy is
+// *fine*, and with `apart` it shares no type but the black holes' with a galaxy that is not.
+enum class FineCompanions : uint8_t { apart, shared };
+
+// The default softening of a type is the smallest that suits any of its galaxies, unless `given` has another. Throws
+// InputError.
+Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G,
+                          FineCompanions companions = FineCompanions::shared);
 
 // Reads `inclination` and `node`.
 Placement read_orientation(KeyValues& given);

@@ -20,6 +20,10 @@ constexpr double kSeparation = 150;
 
 constexpr double kCloseToAsked = 0.9;  // The user is told if the pericentre falls short of this share of the one given.
 
+// The user is told if a tide is over this share of a galaxy's own pull, at this many times its scale. That radius holds
+// this share of an exponential disc.
+constexpr double kNoticeableTide = 0.1, kTideRadiusInScales = 3, kDiscMassWithinTideRadius = 0.8;
+
 struct State {
   Vector position{};
   Vector velocity{};
@@ -49,6 +53,51 @@ uint64_t read_version(KeyValues& given) { return given.whole("version", 1, 1, kM
 DriftCure drift_cure_of(uint64_t version) {
   if (version < kFirstVersionAtRest) return DriftCure::none;
   return version < kFirstVersionAtRestAtAnySize ? DriftCure::unless_large : DriftCure::always;
+}
+
+// The external potentials for which the galaxies are made.
+Physics read_surroundings(KeyValues& given, uint64_t version, double G) {
+  if (version < kFirstVersionAmongOthers) return {.G = G};
+  return {.G = G, .external = external_from_value(given.text("external", "none"))};
+}
+
+double scale_of(const GalaxyShape& shape) { return shape.disc ? shape.disc->scale : shape.smallest_scale(); }
+
+bool stays_at_centre(const GalaxyDescription& galaxy, const Physics& surroundings) {
+  return is_held_within(surroundings, galaxy.placement, scale_of(galaxy.shape));
+}
+
+// A galaxy that stays at the centre of the external potentials is put in equilibrium with them. One on an orbit has no
+// equilibrium in their tides, which are usually what is studied. Adds a note if it will not stay as it is.
+void settle(GalaxyDescription& galaxy, const Physics& surroundings, std::vector<std::string>& notes) {
+  if (surroundings.external.empty()) return;
+  GalaxyShape& shape = galaxy.shape;
+  if (stays_at_centre(galaxy, surroundings)) {
+    const double usual_q = shape.disc ? shape.disc->toomre_q : 0;
+    shape.rest_in({surroundings, galaxy.placement}, surroundings.G);
+    if (shape.disc && shape.disc->toomre_q != usual_q) {
+      notes.push_back(fmt::format("{}: its disc needs a Toomre Q of {:.2g} for its height in the external potentials",
+                                  galaxy.subject, shape.disc->toomre_q));
+    }
+    if (shape.host->is_axisymmetric()) return;
+    notes.push_back(fmt::format(
+        "{}: the external potentials are not symmetric about its axis, so it is in equilibrium only with their average",
+        galaxy.subject));
+    return;
+  }
+  const double body = kTideRadiusInScales * scale_of(shape);
+  double mass = shape.black_hole_mass + (shape.disc ? kDiscMassWithinTideRadius * shape.disc->mass : 0);
+  for (const auto& spheroid : {shape.halo, shape.bulge}) mass += spheroid ? spheroid->mass_within(body) : 0;
+  if (tide_at(surroundings, galaxy.placement, body) < kNoticeableTide * surroundings.G * mass / (body * body)) return;
+  notes.push_back(fmt::format(
+      "{}: it does not rest at the centre of the external potentials, so it is not in equilibrium with their tides",
+      galaxy.subject));
+}
+
+FineCompanions read_companions(KeyValues& given, uint64_t version) {
+  const bool are_apart =
+      version >= kFirstVersionAmongOthers && given.choice("fine_companions", {"apart", "shared"}) == "apart";
+  return are_apart ? FineCompanions::apart : FineCompanions::shared;
 }
 
 bool has_state(const KeyValues& given) {
@@ -141,8 +190,14 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
   GalaxyDescription galaxy = GalaxyDescription::read(given, units);
   galaxy.count = count;
   shift(galaxy.placement, read_state(given, units), 1);
+  const uint64_t version = read_version(given);
+  const Physics surroundings = read_surroundings(given, version, G);
+  std::vector<std::string> notes;
+  settle(galaxy, surroundings, notes);
   Recipe recipe = recipe_of_galaxies({galaxy}, given, G);
-  recipe.drift_cure = drift_cure_of(read_version(given));
+  recipe.drift_cure = drift_cure_of(version);
+  recipe.external = surroundings.external;
+  recipe.notes = std::move(notes);
   return recipe;
 }
 
@@ -181,13 +236,30 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
       for (GalaxyDescription& earlier : galaxies) shift(earlier.placement, start, -mass / (mass_so_far + mass));
       shift(galaxy.placement, start, mass_so_far / (mass_so_far + mass));
     }
+    own.mention({"file", "nucleus"});
+    if (number > 1) {
+      own.mention({"x", "y", "z", "vx", "vy", "vz", "pericentre", "eccentricity", "separation", "orbit_argument",
+                   "orbit_inclination", "orbit_node"});
+    }
     own.refuse_unknown();
     mass_so_far += mass;
     earlier_components.insert(earlier_components.end(), components.begin(), components.end());
     galaxies.push_back(std::move(galaxy));
   }
 
-  const State centre_of_mass = read_state(given, units);
+  const Physics surroundings = read_surroundings(given, version, G);
+  State centre_of_mass = read_state(given, units);
+  if (!surroundings.external.empty() && alone == 0) {
+    if (!notes.empty()) notes.emplace_back("those expectations leave out the external potentials");
+    // If the potentials are the first galaxy's halo, its companions must not displace it from their centre.
+    const GalaxyDescription& first = galaxies.front();
+    if (!has_state(given) && !imported.contains(1) && (!first.shape.halo || stays_at_centre(first, surroundings))) {
+      for (int axis = 0; axis < 3; ++axis) {
+        centre_of_mass.position[axis] = -first.placement.centre[axis];
+        centre_of_mass.velocity[axis] = -first.placement.motion[axis];
+      }
+    }
+  }
   for (GalaxyDescription& galaxy : galaxies) {
     if (alone > 0) galaxy.placement.centre = galaxy.placement.motion = {};
     shift(galaxy.placement, centre_of_mass, 1);
@@ -203,11 +275,16 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
       throw given.error("all its galaxies come from files, so it takes no {}", key);
   }
   share_particles(galaxies, given, count);
-  Recipe recipe = recipe_of_galaxies(galaxies, given, G);
+  if (alone > 0) notes.clear();
+  for (GalaxyDescription& galaxy : galaxies) {
+    if (alone == 0 || alone == galaxy.number) settle(galaxy, surroundings, notes);
+  }
+  Recipe recipe = recipe_of_galaxies(galaxies, given, G, read_companions(given, version));
+  recipe.external = surroundings.external;
   recipe.imported = std::move(placements);
   recipe.drift_cure = drift_cure_of(version);
   for (Recipe::Part& part : recipe.parts) part.is_left_out = alone > 0 && part.galaxy != alone;
-  if (alone == 0) recipe.notes = std::move(notes);
+  recipe.notes.insert(recipe.notes.begin(), notes.begin(), notes.end());
   return recipe;
 }
 

@@ -11,10 +11,12 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G);
 // Runs keep their model's text and make step 0 from it again, so the particles of a text must never change. A change to
 // either model therefore gets a new value of its key `version`. A text without that key is of version 1, whose orbits
 // are those of point masses. From version 2 on they are solved in the galaxies' mass profiles. From version 3 on, the
-// random velocities of a galaxy's particles give it no momentum.
-constexpr int kModelVersion = 4;
+// random velocities of a galaxy's particles give it no momentum. From version 5 on, a galaxy can be in equilibrium with
+// external potentials, and a fine companion has its own softening.
+constexpr int kModelVersion = 5;
 constexpr int kFirstVersionAtRest = 3;
 constexpr int kFirstVersionAtRestAtAnySize = 4;
+constexpr int kFirstVersionAmongOthers = 5;
 
 // The keys of galaxy k start with "k.", as in "2.inclination=60". Each galaxy after the first approaches those before
 // it, on an orbit with the given pericentre and eccentricity or from a given position and velocity.

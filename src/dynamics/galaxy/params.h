@@ -15,6 +15,12 @@ constexpr double kMaxRangeOfScales = 1e7;             // Keeps that grid under 7
 constexpr double kMultipolesPerDiscAspect = 24;
 constexpr size_t kLatitudeNodes = 65;  // In the table of the potential.
 
+// An external potential that is not spherical flattens the spheroids, for which this many multipoles are enough.
+constexpr size_t kMultipolesInFlattenedHost = 32;
+constexpr int kHostAzimuths = 16;  // For its average round the galaxy's axis.
+// A logarithmic one has no limit at infinity, so all count as zero at this many times the outermost radius.
+constexpr double kHostZeroOverOutermost = 1e3;
+
 // A spheroid's density is multiplied by exp(-(r / cutoff)^2), which has fallen to 5e-6 at its edge.
 constexpr double kSpheroidEdgeInCutoffs = 3.5;
 // A spheroid is refused if the nearest distribution function that is nowhere negative is denser than it by this factor.

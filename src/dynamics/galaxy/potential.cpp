@@ -92,6 +92,14 @@ double Potential::operator()(double R, double z) const {
   return table_(portable::log(r / radii_.front()) / log_range, std::sqrt(std::abs(z) / r));
 }
 
+Potential& Potential::operator+=(const Potential& other) {
+  for (size_t i = 0; i < radii_.size(); ++i) {
+    monopole_[i] += other.monopole_[i];
+    for (size_t column = 0; column < kLatitudeNodes; ++column) table_.at(i, column) += other.table_.at(i, column);
+  }
+  return *this;
+}
+
 PoissonSolver::PoissonSolver(double G, double innermost, double outermost, size_t order)
     : G_(G), terms_(order / 2 + 1), radii_{innermost} {
   while (radii_.back() < outermost) {
@@ -150,6 +158,21 @@ Potential PoissonSolver::solve(const Samples& density) const {
       for (size_t column = 0; column < kLatitudeNodes; ++column) {
         potential.table_.at(i, column) += amplitude * at_columns_[term][column];
       }
+    }
+  }
+  return potential;
+}
+
+Potential PoissonSolver::tabulate(const std::function<double(double R, double z)>& function) const {
+  Potential potential(radii_);
+  const double at_infinity = function(kHostZeroOverOutermost * radii_.back(), 0);
+  const std::vector<double> means = project(sample(function), 0);
+  for (size_t i = 0; i < radii_.size(); ++i) {
+    const double r = radii_[i];
+    potential.monopole_.push_back(means[i] / square(r) - at_infinity);
+    for (size_t column = 0; column < kLatitudeNodes; ++column) {
+      const double cosine = square(node_at(column, kLatitudeNodes));
+      potential.table_.at(i, column) = function(r * std::sqrt(1 - cosine * cosine), r * cosine) - at_infinity;
     }
   }
   return potential;

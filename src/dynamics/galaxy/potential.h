@@ -14,6 +14,8 @@ class Potential {
  public:
   double operator()(double R, double z) const;
 
+  Potential& operator+=(const Potential& other);  // Both must come from one solver.
+
   const std::vector<double>& radii() const { return radii_; }
   // The average over the sphere of each of those radii.
   const std::vector<double>& monopole() const { return monopole_; }
@@ -38,6 +40,8 @@ class PoissonSolver {
   Samples sample(const std::function<double(double R, double z)>& function) const;
   double mass_of(const Samples& density) const;
   Potential solve(const Samples& density) const;
+  // A potential that is known at every point, and is to be added to solutions.
+  Potential tabulate(const std::function<double(double R, double z)>& function) const;
 
  private:
   // At each radius, r^2 times the mean over the sphere of the density times Legendre polynomial 2 * `term`.

@@ -90,6 +90,8 @@ std::optional<SpheroidShape> read_halo(KeyValues& given, double mass_factor, dou
   if (given.has("m200") && !nfw)
     throw given.error("m200 is for halo=nfw; give a Hernquist halo its halo_mass and halo_scale");
   if (given.has("concentration") && !given.has("m200")) throw given.error("concentration needs m200");
+  given.mention(
+      {"m200", "concentration", "halo_mass", "halo_scale", "halo_beta", "halo_anisotropy_radius", "halo_spin"});
   const SpheroidShape usual{.name = "halo",
                             .mass = kHaloMass * mass_factor,
                             .scale = (nfw ? kNfwScale : kHernquistHaloScale) * length_factor,
@@ -111,13 +113,17 @@ std::optional<SpheroidShape> read_halo(KeyValues& given, double mass_factor, dou
 }
 
 // The height at which sigma_z / sigma_R would be kUsualVerticalOverRadial, at the radius where Q is set. This estimate
-// takes the spheroids as spherical and the disc's rotation curve as flat there. G cancels, so it is left out.
-double greatest_usual_height(const DiscShape& disc, const GalaxyShape& rest) {
+// takes the spheroids as spherical and the disc's rotation curve as flat there. G cancels, but for the host.
+double greatest_usual_height(const DiscShape& disc, const GalaxyShape& rest, double G) {
   constexpr double kThinDiscSpeedSquared = 0.385;  // In units of G mass / scale, at 2.5 scales (Freeman 1970).
   const double R = kToomreRadiusInScales * disc.scale;
+  // The mass of the sphere that would pull as the host does in the plane.
+  const auto mass_of_host = [&](double r) {
+    return rest.host ? r * ((*rest.host)(1.01 * r, 0) - (*rest.host)(0.99 * r, 0)) / (0.02 * G) : 0;
+  };
   const auto spherical_mass = [&](double r) {
     return (rest.halo ? rest.halo->mass_within(r) : 0) + (rest.bulge ? rest.bulge->mass_within(r) : 0) +
-           rest.black_hole_mass;
+           rest.black_hole_mass + mass_of_host(r);
   };
   const double omega_squared = spherical_mass(R) / (R * R * R);
   const double mass_gradient = (spherical_mass(1.1 * R) - spherical_mass(0.9 * R)) / (0.2 * R);
@@ -128,8 +134,19 @@ double greatest_usual_height(const DiscShape& disc, const GalaxyShape& rest) {
       square(kUsualVerticalOverRadial * disc.toomre_q * kToomreConstant * density) / kappa_squared;
 
   // The height h solves sigma_z^2 = linear h + quadratic h^2, whose terms come from the disc and from the rest.
-  const double linear = std::numbers::pi * density, quadratic = omega_squared / (2 * kLayerExponent);
+  double vertical_squared = omega_squared;
+  if (rest.host) {  // A flattened one pulls toward the plane harder than a sphere. It is measured just above that.
+    const double z = kMinDiscHeightInScales * disc.scale;
+    vertical_squared += 2 * ((*rest.host)(R, z) - (*rest.host)(R, 0)) / (G * z * z) - mass_of_host(R) / (R * R * R);
+  }
+  const double linear = std::numbers::pi * density, quadratic = vertical_squared / (2 * kLayerExponent);
   return 2 * dispersion_squared / (linear + std::sqrt(linear * linear + 4 * quadratic * dispersion_squared));
+}
+
+// G is needed only with a host.
+double usual_height(const DiscShape& disc, const GalaxyShape& rest, double G = 0) {
+  return std::clamp(greatest_usual_height(disc, rest, G), kMinDiscHeightInScales * disc.scale,
+                    kDiscHeightInScales * disc.scale);
 }
 
 std::optional<DiscShape> read_disc(KeyValues& given, const GalaxyShape& rest, double mass_factor, double length_factor,
@@ -139,10 +156,10 @@ std::optional<DiscShape> read_disc(KeyValues& given, const GalaxyShape& rest, do
   shape.scale =
       given.number("disc_scale", kDiscScale * length_factor, kSmallest * units.length, kLargest * units.length);
   shape.toomre_q = given.number("toomre_q", kToomreQ, 0.1, 100);
-  const double thinnest = kMinDiscHeightInScales * shape.scale;
-  const double usual =
-      shape.mass > 0 ? std::clamp(greatest_usual_height(shape, rest), thinnest, kDiscHeightInScales * shape.scale) : 0;
-  shape.height = given.number("disc_height", usual, thinnest, kMaxDiscHeightInScales * shape.scale);
+  shape.has_usual_q = !given.has("toomre_q");
+  shape.has_usual_height = !given.has("disc_height");
+  shape.height = given.number("disc_height", shape.mass > 0 ? usual_height(shape, rest) : 0,
+                              kMinDiscHeightInScales * shape.scale, kMaxDiscHeightInScales * shape.scale);
   return shape.mass > 0 ? std::optional(shape) : std::nullopt;
 }
 
@@ -179,6 +196,16 @@ double DiscShape::edge() const { return kDiscEdgeInScales * scale; }
 
 double DiscShape::surface_density(double R) const {
   return mass / (2 * std::numbers::pi * scale * scale) * portable::exp(-R / scale);
+}
+
+void GalaxyShape::rest_in(const HostPotential& potential, double G) {
+  host = potential;
+  if (!disc) return;
+  // At the usual Q, a light disc in a heavy host would be too cold for any height.
+  constexpr double kStepOfQ = 1.05;
+  const double needed = disc->has_usual_height ? kMinDiscHeightInScales * disc->scale : disc->height;
+  while (disc->has_usual_q && greatest_usual_height(*disc, *this, G) < needed) disc->toomre_q *= kStepOfQ;
+  if (disc->has_usual_height) disc->height = usual_height(*disc, *this, G);
 }
 
 double GalaxyShape::mass() const {

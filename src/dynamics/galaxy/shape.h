@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/key_values.h"
+#include "dynamics/galaxy/host_potential.h"
 
 namespace driftwell::galaxy {
 
@@ -39,6 +40,8 @@ struct DiscShape {
   double scale = 0;
   double height = 0;
   double toomre_q = 0;
+  bool has_usual_height = false;  // The height was not given, and follows from the potential.
+  bool has_usual_q = false;
 
   double edge() const;
   double surface_density(double R) const;
@@ -50,7 +53,10 @@ struct GalaxyShape {
   std::optional<DiscShape> disc;
   std::optional<SpheroidShape> bulge;
   double black_hole_mass = 0;
+  std::optional<HostPotential> host;  // The external potentials, if it rests at their centre.
 
+  // Sets `host`, and whatever default depends on that.
+  void rest_in(const HostPotential& potential, double G);
   double mass() const;
   double smallest_scale() const;
   double edge() const;

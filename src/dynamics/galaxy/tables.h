@@ -49,6 +49,7 @@ class Table2D {
   Table2D(size_t rows, size_t columns) : rows_(rows), columns_(columns), values_(rows * columns) {}
 
   double& at(size_t row, size_t column) { return values_[row * columns_ + column]; }
+  double at(size_t row, size_t column) const { return values_[row * columns_ + column]; }
 
   double operator()(double x, double y) const {
     const Stencil down(x, rows_), across(y, columns_);
