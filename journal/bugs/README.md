@@ -581,6 +581,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The check of IDs held up a file's first step for minutes](check-of-ids-held-up-a-file.md)
 - [A control run had another time step than its encounter](control-run-had-another-step.md)
 - [A cosmological snapshot was evolved as an isolated system](cosmological-input.md)
+- [Cosmological files that did not say so plainly were evolved as isolated](cosmological-files-without-a-header.md)
+- [Half-written and unclosed files were read with zeros](half-written-table.md)
+- [Four ordinary inputs and outputs were refused or at risk](ordinary-inputs-were-refused.md)
 - [A satellite on its orbit was refused as cosmological](satellite-was-called-cosmological.md)
 - [Whole files of other codes were refused](files-of-other-codes.md)
 - [A galaxy from a PKDGRAV3 file lost its velocities](galaxy-lost-its-velocities.md)

@@ -9,7 +9,7 @@ virtual dataset with a missing source left every particle at rest.
 
 **Fix.** A table of positions, velocities, masses or IDs must have all its storage, and virtual datasets are refused.
 `GridResiduals` may have holes, since the digest covers it. A block that is allocated and holds zeros cannot be told
-from true zeros, and [that case has its own check](../bug-half-written-table.md).
+from true zeros, and [that case has its own check](half-written-table.md).
 
 **Test.** `test_values_that_were_never_written` in `tests/cli/test_inputs_as_they_are.py`.
 

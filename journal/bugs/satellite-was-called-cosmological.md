@@ -4,7 +4,7 @@
 
 **How it showed.** A dwarf from a run in an external halo was submitted again with its time. It was refused at four of ten times.
 
-**The cause.** [A sign of a cosmology](../bug-cosmological-files-without-a-header.md) assumed that nobody puts an isolated system far from the origin. Every orbit in an external potential is there, and tides make a satellite shrink at times.
+**The cause.** [A sign of a cosmology](cosmological-files-without-a-header.md) assumed that nobody puts an isolated system far from the origin. Every orbit in an external potential is there, and tides make a satellite shrink at times.
 
 **The fix.** That sign is not used in a run with an external potential.
 

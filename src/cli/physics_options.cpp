@@ -151,8 +151,12 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
                 "Accept a cosmological snapshot, and take its numbers as physical")
       ->group("Physics");
   // Off by default, since a half-written table looks the same. Turn it on if massless or resting particles come last
-  // within their type. See journal/bug-half-written-table.md.
+  // within their type. See journal/bugs/half-written-table.md.
   command.add_flag("--accept-zero-rows", choices.accept_zero_rows, "Accept a table whose last rows are all zeros")
+      ->group("Physics");
+  // Off by default, since any of such a file's values may be missing. Turn it on if you know that the writer had
+  // written them all. See journal/bugs/half-written-table.md.
+  command.add_flag("--accept-unclosed", choices.accept_unclosed, "Accept an HDF5 file that its writer has not closed")
       ->group("Physics");
   // Unset by default, so that a file with two sets of masses is refused: either choice could give wrong masses
   // unnoticed. Give it once you know which set is true. See journal/bugs/units-changed-in-silence.md.

@@ -121,6 +121,7 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false, MassSou
           .gas_as_collisionless = true,
           .cosmological_as_isolated = true,
           .accept_zero_rows = true,
+          .accept_unclosed = true,
           .masses_from = masses,
           .ignore_units = true,
           .new_grid = new_grid,
@@ -129,13 +130,15 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false, MassSou
 
 // The ways in which a run may have opened its input. An export is restored exactly with the physics of its own stretch.
 // But the run may also have begun from an export with --new-grid, or from a file with --masses-from header. And the
-// particles of an encounter depend on the flags for units, of which only the result is on record.
+// particles of an encounter depend on the flags for units and softenings, of which only the result is on record.
 std::vector<PhysicsChoices> ways_to_open(const Stretch& stretch, bool is_first, bool is_file) {
   std::vector ways{choices_of(stretch.physics)};
   if (!is_first) return ways;
   ways.push_back(choices_of(stretch.physics, true));
   ways.push_back(choices_of(stretch.physics, true, MassSource::header));
   if (is_file) return ways;
+  ways.push_back(ways.front());
+  ways.back().softening.reset();
   for (PhysicsChoices way : std::vector(ways)) {
     way.unit_velocity_cm_s = stretch.units.velocity_cm_s;
     ways.push_back(way);

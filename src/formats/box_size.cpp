@@ -28,13 +28,11 @@ double box_size_of_snapshot(const Vector& low, const Vector& high, double box_si
 
 bool yt_needs_a_box(const Vector& low, const Vector& high, double box_size, const Vector& mean,
                     const Vector& mean_square) {
-  constexpr double kMarginOfYt = 1.05;
+  if (box_size == 0) return true;
+  const double middle = box_size / 2, quarter = box_size / 4;
   for (int axis = 0; axis < 3; ++axis) {
-    const double left = box_size > 0 ? 0 : kMarginOfYt * low[axis],
-                 right = box_size > 0 ? box_size : kMarginOfYt * high[axis];
-    const double middle = (left + right) / 2, quarter = (right - left) / 4;
     const double about_middle = mean_square[axis] - 2 * middle * mean[axis] + middle * middle;
-    if (low[axis] < left || high[axis] > right || about_middle > quarter * quarter) return true;
+    if (low[axis] < 0 || high[axis] > box_size || about_middle > quarter * quarter) return true;
   }
   return false;
 }

@@ -29,6 +29,54 @@ constexpr double kUsualOmegaMatter = 0.3;
 // takes part in the expansion.
 constexpr double kLeastShareOfHubbleRate = 0.25, kMostShareOfHubbleRate = 5;
 constexpr double kLeastStandardErrors = 3;
+constexpr double kAgeTolerance = 0.15;  // The age at a redshift varies by less among the usual cosmologies.
+
+// The moment that a snapshot would be of, if it were cosmological.
+struct Epoch {
+  double scale_factor;
+  double hubble_today;
+  // The velocities are the rates of change of the comoving coordinates, times this power of the scale factor. That is
+  // 0 for Tipsy, 1/2 for GADGET and 1 for SWIFT.
+  double velocity_power;
+
+  // The rate at which a body that keeps its size seems to shrink.
+  double hubble_rate() const {
+    return hubble_today * std::sqrt(kUsualOmegaMatter / std::pow(scale_factor, 3) + 1 - kUsualOmegaMatter) *
+           std::pow(scale_factor, velocity_power);
+  }
+  // The virial ratio that a body in equilibrium seems to have.
+  double virial_ratio() const { return std::pow(scale_factor, 2 * velocity_power - 3); }
+  bool is_at_age(double time) const {
+    const double lambda = 1 - kUsualOmegaMatter;
+    const double age = 2 / (3 * hubble_today * std::sqrt(lambda)) *
+                       std::asinh(std::sqrt(lambda / kUsualOmegaMatter * std::pow(scale_factor, 3)));
+    return std::abs(time / age - 1) < kAgeTolerance;
+  }
+};
+
+// Only SWIFT's time is the age of the universe.
+Epoch epoch_at(double scale_factor, const SnapshotHeader& header, const Units& units) {
+  Epoch epoch{scale_factor, kHubblePerSecond * units.time_s(), header.cosmology.is_tipsy ? 0 : 0.5};
+  if (header.cosmology.redshift && epoch.is_at_age(header.time)) epoch.velocity_power = 1;
+  return epoch;
+}
+
+// The header with a redshift, if it has a scale factor in its place.
+SnapshotHeader with_redshift(SnapshotHeader header) {
+  Cosmology& cosmology = header.cosmology;
+  if (cosmology.scale_factor > 0 && cosmology.redshift.value_or(0) == 0) {
+    cosmology.redshift = 1 / *cosmology.scale_factor - 1;
+  }
+  return header;
+}
+
+// Whether the header's redshift and time are both those of today.
+bool is_of_today(const SnapshotHeader& header, const Units& units) {
+  const std::optional<double>& redshift = header.cosmology.redshift;
+  return std::abs(redshift.value_or(0)) <= kLeastRedshift &&
+         (std::abs(header.time - 1) < kLeastRedshift ||
+          (redshift && epoch_at(1, header, units).is_at_age(header.time)));
+}
 
 // Whether the mass is spread all over a cube with this side, wherever that cube lies.
 bool fills_cube(double side, const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
@@ -96,20 +144,19 @@ bool shrinks_at(double hubble_rate, std::span<const Survey::Specimen> specimens)
          share < kMostShareOfHubbleRate;
 }
 
-// GADGET's velocities are the comoving ones times the root of the scale factor.
-double hubble_rate(const SnapshotHeader& header, double today) {
-  return today * std::sqrt(kUsualOmegaMatter / std::pow(header.time, 3) + 1 - kUsualOmegaMatter) *
-         (header.cosmology.is_tipsy ? 1 : std::sqrt(header.time));
-}
-
 double critical_density(double hubble, double G) { return 3 * hubble * hubble / (8 * std::numbers::pi * G); }
 
 double distance(const Vector& a, const Vector& b) { return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]); }
 
-// Whether the numbers, taken as physical, are those of a collapsed system in equilibrium. In comoving coordinates and
-// GADGET's velocities, the virial ratio of such a system is not 1, but 1 over the square of the scale factor.
-bool is_in_physical_equilibrium(const SnapshotHeader& header, double hubble, double G,
-                                std::span<const Survey::Specimen> specimens) {
+// How a collapsed system's motions balance its gravity.
+enum class Balance : uint8_t {
+  physical,  // It is in equilibrium as its numbers stand.
+  comoving,  // It is too hot for that, and would be in equilibrium if they were comoving.
+  unclear,
+};
+
+Balance balance_of(const SnapshotHeader& header, const Epoch& epoch, double G,
+                   std::span<const Survey::Specimen> specimens) {
   constexpr size_t kMostPaired = 8192;
   constexpr double kLeastRatio = 0.6, kMostRatio = 1.5, kMostShareOfComovingRatio = 0.7, kCollapsedOverCritical = 200;
   std::vector<Survey::Specimen> drawn(specimens.begin(), specimens.end());
@@ -131,52 +178,87 @@ bool is_in_physical_equilibrium(const SnapshotHeader& header, double hubble, dou
   const double ratio = motion / (mass * mass) * radius / (G * total);
   // Half of the mass lies within about 0.4 of that radius.
   const double density = total / 2 / (4 * std::numbers::pi / 3 * std::pow(0.4 * radius, 3));
-  return ratio > kLeastRatio && ratio < std::min(kMostRatio, kMostShareOfComovingRatio / (header.time * header.time)) &&
-         density > kCollapsedOverCritical * critical_density(hubble, G);
+  const double share = ratio / epoch.virial_ratio();
+  if (ratio > kLeastRatio && ratio < kMostRatio && share < kMostShareOfComovingRatio &&
+      density > kCollapsedOverCritical * critical_density(epoch.hubble_today, G)) {
+    return Balance::physical;
+  }
+  return ratio > kMostRatio && share > kLeastRatio && share < kMostRatio ? Balance::comoving : Balance::unclear;
 }
 
-// For a file whose header has lost its cosmology, or never had a place for one.
-std::optional<std::string> sign_in_particles_alone(const SnapshotHeader& header, double hubble, const Physics& physics,
-                                                   const InputExtent& extent,
-                                                   std::span<const Survey::Specimen> specimens) {
-  const bool may_be_scale_factor = header.cosmology.redshift
-                                       ? std::abs(header.time - 1) < kLeastRedshift
-                                       : header.time > 0 && header.time < 1 + kScaleFactorTolerance;
-  if (!may_be_scale_factor) return std::nullopt;
-  double side = 0, from_origin = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    side = std::max(side, extent.high[axis] - extent.low[axis]);
-    from_origin = std::max({from_origin, extent.low[axis], -extent.high[axis]});
+double longest_side(const InputExtent& extent) {
+  return std::max({extent.high[0] - extent.low[0], extent.high[1] - extent.low[1], extent.high[2] - extent.low[2]});
+}
+
+// A cutout stays where it was in its box. An isolated system lies far from the origin only to orbit a potential there.
+bool is_placed_like_a_cutout(const InputExtent& extent, const Physics& physics) {
+  return physics.external.empty() &&
+         std::max(std::ranges::max(extent.low), -std::ranges::min(extent.high)) > longest_side(extent);
+}
+
+// For a header that has a redshift, and a time which is not its scale factor. That redshift may be left over.
+std::optional<std::string> sign_at_redshift(const SnapshotHeader& header, const Units& units, const Physics& physics,
+                                            const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
+  const double redshift = *header.cosmology.redshift;
+  if (wraps_round_box(header.box_size, extent, specimens)) {
+    return fmt::format("it was cut across the edge of its periodic box of {:g}", header.box_size);
   }
-  const double rate = hubble_rate(header, hubble),
-               omega = extent.total_mass / std::pow(side, 3) / critical_density(hubble, physics.G);
-  if (omega > kLeastOmega && omega < kMostOmega && fills_cube(side, extent, specimens) &&
-      !shrinks_at(-rate, specimens)) {
-    return "its particles fill a cube at about the critical density, and do not expand";
+  Epoch epoch = epoch_at(1 / (1 + redshift), header, units);
+  if (epoch.is_at_age(header.time)) {
+    if (balance_of(header, epoch, physics.G, specimens) == Balance::physical) return std::nullopt;
+    return fmt::format("its time is the age of the universe at its redshift of {:g}", redshift);
   }
-  // An isolated system may shrink at this rate too, but it lies far from the origin only to orbit a potential there.
-  if (physics.external.empty() && from_origin > side && shrinks_at(rate, specimens)) {
-    return "it lies far from the origin, its time may be a scale factor, and its velocities lack the Hubble flow";
+  for (const double velocity_power : {0.5, 1.0}) {  // Nothing tells which code wrote it.
+    epoch.velocity_power = velocity_power;
+    const Balance balance = balance_of(header, epoch, physics.G, specimens);
+    if (balance != Balance::physical && shrinks_at(epoch.hubble_rate(), specimens)) {
+      return fmt::format("its velocities lack the Hubble flow of its redshift of {:g}", redshift);
+    }
+    if (balance == Balance::comoving && is_placed_like_a_cutout(extent, physics)) {
+      return fmt::format("it is in equilibrium only if it is comoving at its redshift of {:g}", redshift);
+    }
   }
   return std::nullopt;
 }
 
+// For a file whose header has lost its cosmology, or never had a place for one.
+std::optional<std::string> sign_in_particles_alone(const Epoch& epoch, const Physics& physics,
+                                                   const InputExtent& extent,
+                                                   std::span<const Survey::Specimen> specimens) {
+  const double side = longest_side(extent);
+  const double omega = extent.total_mass / std::pow(side, 3) / critical_density(epoch.hubble_today, physics.G);
+  if (omega > kLeastOmega && omega < kMostOmega && fills_cube(side, extent, specimens) &&
+      !shrinks_at(-epoch.hubble_rate(), specimens)) {
+    return "its particles fill a cube at about the critical density, and do not expand";
+  }
+  if (is_placed_like_a_cutout(extent, physics) && shrinks_at(epoch.hubble_rate(), specimens)) {
+    return "it lies far from the origin, its time may be cosmological, and its velocities lack the Hubble flow";
+  }
+  return std::nullopt;
+}
+
+bool may_be_scale_factor(double time) { return time > 0 && time < 1 + kScaleFactorTolerance; }
+
 }  // namespace
 
-bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& extent) {
+// An isolated run writes a redshift of exactly 0, and often a leftover density. So those need a box beside them.
+bool may_be_cut_from_a_box(const SnapshotHeader& stated, const Units& units, const InputExtent& extent) {
+  const SnapshotHeader header = with_redshift(stated);
   const Cosmology& cosmology = header.cosmology;
   if (header.provenance || cosmology.is_comoving == false) return false;
   if (cosmology.is_tipsy) {
-    return header.time > 0 && header.time < 1 + kScaleFactorTolerance && extent.total_mass < kLeastOmega &&
+    return may_be_scale_factor(header.time) && extent.total_mass < kLeastOmega &&
            std::ranges::min(extent.low) >= -0.5 && std::ranges::max(extent.high) <= 0.5;
   }
-  return std::abs(header.time - 1) < kLeastRedshift && std::abs(cosmology.redshift.value_or(0)) <= kLeastRedshift &&
-         (cosmology.omega_matter > 0 || (cosmology.redshift && header.box_size > 0));
+  return is_of_today(header, units) && (cosmology.omega_matter > 0 || cosmology.redshift) &&
+         (header.box_size > 0 || (cosmology.omega_matter > 0 && cosmology.redshift.value_or(0) != 0));
 }
 
-std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, const Physics& physics,
+std::optional<std::string> sign_of_cosmology(const SnapshotHeader& stated, const Units& units, const Physics& physics,
                                              const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
+  const SnapshotHeader header = with_redshift(stated);
   const Cosmology& cosmology = header.cosmology;
+  if (cosmology.has_comoving_tables) return "the attributes of its coordinates say that they are comoving";
   if (header.provenance || cosmology.is_comoving == false) return std::nullopt;
   // No scale factor is 0, so at that time the switch may be left over too.
   if (cosmology.is_comoving && header.time > 0) return "its header says that the run was comoving";
@@ -186,27 +268,35 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
   const bool has_redshift = std::isfinite(redshift) && 1 + 2 * redshift != 1;
   const double tolerance = std::clamp(has_redshift ? std::abs(redshift) / 2 : 1, kRounding, kScaleFactorTolerance);
   const bool time_is_scale_factor = cosmology.redshift && std::abs(header.time * (1 + redshift) - 1) < tolerance;
-  const double hubble = kHubblePerSecond * units.time_s();
+  Epoch epoch =
+      epoch_at(may_be_scale_factor(header.time) && !is_of_today(header, units) ? header.time : 1, header, units);
   if (has_redshift && time_is_scale_factor) {
     // DICE gives an isolated galaxy such a time, and no box.
-    if (header.box_size == 0 && is_in_physical_equilibrium(header, hubble, physics.G, specimens)) return std::nullopt;
+    epoch.velocity_power = 0.5;
+    if (header.box_size == 0 && balance_of(header, epoch, physics.G, specimens) == Balance::physical)
+      return std::nullopt;
     return fmt::format("its time is the scale factor at its redshift of {:g}", redshift);
   }
-  if ((cosmology.is_comoving || has_redshift || time_is_scale_factor || cosmology.omega_matter > 0) &&
+  if ((cosmology.is_comoving || has_redshift || (cosmology.redshift && is_of_today(header, units)) ||
+       cosmology.omega_matter > 0) &&
       (fills_cube(header.box_size, extent, specimens) || fills_cube(kKpcInMpc * header.box_size, extent, specimens))) {
     return fmt::format("its header has a cosmology, and its particles fill its box of {:g}", header.box_size);
   }
-  if (cosmology.is_tipsy && header.time > 0 && header.time < 1 + kScaleFactorTolerance &&
-      extent.total_mass > kLeastOmega && extent.total_mass < kMostOmega && fills_cube(1, extent, specimens)) {
+  if (cosmology.is_tipsy && may_be_scale_factor(header.time) && extent.total_mass > kLeastOmega &&
+      extent.total_mass < kMostOmega && fills_cube(1, extent, specimens)) {
     return "its particles fill Tipsy's unit box at about the critical density";
   }
-  if (!may_be_cut_from_a_box(header, extent))
-    return sign_in_particles_alone(header, hubble, physics, extent, specimens);
+  if (redshift > kLeastRedshift) return sign_at_redshift(header, units, physics, extent, specimens);
+  if (!may_be_cut_from_a_box(header, units, extent)) {
+    const bool may_have_an_epoch = cosmology.redshift ? is_of_today(header, units) : may_be_scale_factor(header.time);
+    return may_have_an_epoch ? sign_in_particles_alone(epoch, physics, extent, specimens) : std::nullopt;
+  }
   if (wraps_round_box(header.box_size, extent, specimens)) {
     return fmt::format("it was cut across the edge of its periodic box of {:g}", header.box_size);
   }
-  if (shrinks_at(hubble_rate(header, cosmology.is_tipsy ? kTipsyHubble : hubble), specimens)) {
-    return "its time is a scale factor, and its velocities lack the Hubble flow";
+  if (cosmology.is_tipsy) epoch.hubble_today = kTipsyHubble;
+  if (shrinks_at(epoch.hubble_rate(), specimens)) {
+    return "its time is cosmological, and its velocities lack the Hubble flow";
   }
   return std::nullopt;
 }

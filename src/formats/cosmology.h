@@ -13,7 +13,7 @@
 namespace driftwell {
 
 // Whether the header is that of a part cut from a cosmological box. That of an isolated system can be the same.
-bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& extent);
+bool may_be_cut_from_a_box(const SnapshotHeader& header, const Units& units, const InputExtent& extent);
 
 // What shows that the snapshot is cosmological, as a clause for a message. Nothing if it is taken to be isolated.
 std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, const Physics& physics,

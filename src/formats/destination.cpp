@@ -20,7 +20,9 @@ void sync_path(const fs::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const int error = descriptor >= 0 && ::fsync(descriptor) == 0 ? 0 : errno;
   if (descriptor >= 0) ::close(descriptor);
-  if (error != 0) throw system_error(error);
+  // Some file systems, such as shared folders of virtual machines, have no way to sync a folder.
+  std::error_code ignored;
+  if (error != 0 && !(error == EINVAL && fs::is_directory(path, ignored))) throw system_error(error);
 }
 
 fs::path destination_for(const fs::path& path) {

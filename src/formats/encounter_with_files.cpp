@@ -78,10 +78,19 @@ ConvertedSnapshot::ConvertedSnapshot(const std::string& file, const ModelInUnits
   header_.stated_units = {.length = true, .mass = true, .velocity = true};
   header_.hubble = 1;
   header_.box_size *= length_factor_;
+
+  DuplicateFinder ids;
+  reader_.read([&](const Batch& batch) { ids.add(batch.id); }, {});
+  repeats_ids_ = ids.find().has_value();
+  if (repeats_ids_) {
+    notes.push_back(fmt::format("{} repeats IDs, so its particles are numbered from 1 in the order of the file", file));
+  }
 }
 
 void ConvertedSnapshot::read(const BatchSink& sink, const FileCallback& after_file) const {
+  uint64_t numbered = 0;
   const auto convert = [&](Batch batch) {
+    if (repeats_ids_) std::ranges::generate(batch.id, [&] { return ++numbered; });
     for (double& value : batch.position) value *= length_factor_;
     for (double& value : batch.mass) value *= mass_factor_;
     for (double& value : batch.velocity) value *= velocity_factor_;

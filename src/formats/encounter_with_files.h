@@ -11,7 +11,8 @@
 
 namespace driftwell {
 
-// A snapshot in the units of an encounter. If it states no units, it has those already. Throws InputError.
+// A snapshot in the units of an encounter. If it states no units, it has those already. If any ID is repeated, as when
+// each type counts from 1, all its particles are numbered from 1. Throws InputError.
 class ConvertedSnapshot final : public ParticleSource {
  public:
   ConvertedSnapshot(const std::string& file, const ModelInUnits& encounter, const PhysicsChoices& choices,
@@ -24,6 +25,7 @@ class ConvertedSnapshot final : public ParticleSource {
   SnapshotReader reader_;
   SnapshotHeader header_;
   double length_factor_, mass_factor_, velocity_factor_;
+  bool repeats_ids_ = false;
 };
 
 // Throws InputError.

@@ -30,6 +30,12 @@ TypeCounts read_totals(const hdf5::Handle& header) {
   return totals;
 }
 
+TypeCounts with_high_words(TypeCounts totals, const hdf5::Handle& header) {
+  const TypeCounts high = read_counts(header, "NumPart_Total_HighWord");
+  for (int type = 0; type < kTypes; ++type) totals[type] |= high[type] << 32;
+  return totals;
+}
+
 // The first of these attributes that any of the usual groups has.
 std::optional<double> read_number(const hdf5::Handle& file, std::initializer_list<const char*> attributes) {
   for (const char* attribute : attributes) {
@@ -82,6 +88,7 @@ Cosmology read_cosmology(const hdf5::Handle& file) {
   const std::optional<double> comoving = read_hint(file, {"ComovingIntegrationOn", "Cosmological run"});
   return {.is_comoving = comoving ? std::optional(*comoving != 0) : std::nullopt,
           .redshift = read_hint(file, {"Redshift"}),
+          .scale_factor = read_hint(file, {"Scale-factor", "ExpansionFactor", "ScaleFactor"}),
           .omega_matter = read_hint(file, {"Omega0", "Omega_Matter", "Omega_m"}).value_or(0)};
 }
 
@@ -89,6 +96,7 @@ class GadgetHdf5 : public SnapshotFile {
  public:
   explicit GadgetHdf5(const std::filesystem::path& path) : file_(hdf5::open_file(path, false)) {
     read_header();
+    header_.is_unclosed = hdf5::is_unclosed(file_, path);
     std::vector<std::string> uncounted = hdf5::child_names(file_);
     static const std::regex kGroupName("PartType[0-9]+");
     std::erase_if(uncounted, [](const std::string& name) { return !std::regex_match(name, kGroupName); });
@@ -108,10 +116,15 @@ class GadgetHdf5 : public SnapshotFile {
     if (!hdf5::has_child(file_, "Header")) throw DataError("it has no Header group, so it is not a GADGET snapshot");
     const hdf5::Handle header = hdf5::open_child(file_, "Header");
     const auto has = [&](const char* name) { return !hdf5::read_attribute<double>(header, name).empty(); };
-    if (!has("NumPart_ThisFile")) throw DataError("Header/NumPart_ThisFile is missing");
-    header_.counts = read_counts(header, "NumPart_ThisFile");
     if (has("NumPart_Total")) header_.totals = read_totals(header);
     if (has("NumFilesPerSnapshot")) header_.files = hdf5::read_attribute<int64_t>(header, "NumFilesPerSnapshot")[0];
+    if (has("NumPart_ThisFile")) {
+      header_.counts = read_counts(header, "NumPart_ThisFile");
+    } else if (header_.totals && header_.files <= 1) {  // SWIFT's initial conditions need no more.
+      header_.counts = with_high_words(*header_.totals, header);
+    } else {
+      throw DataError("Header/NumPart_ThisFile is missing");
+    }
     if (has("Time")) header_.time = hdf5::read_attribute<double>(header, "Time")[0];
     std::vector<double> masses = hdf5::read_attribute<double>(header, "MassTable");
     masses.resize(kTypes);
@@ -120,10 +133,8 @@ class GadgetHdf5 : public SnapshotFile {
     header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
     header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
-    if (header_.provenance && header_.totals) {  // Other writers may leave anything in the high words.
-      const TypeCounts high = read_counts(header, "NumPart_Total_HighWord");
-      for (int type = 0; type < kTypes; ++type) (*header_.totals)[type] |= high[type] << 32;
-    }
+    // Other writers may leave anything in the high words.
+    if (header_.provenance && header_.totals) header_.totals = with_high_words(*header_.totals, header);
     header_.doubt = read_doubt(file_);
     if (header_.provenance && header_.units && !header_.units->agree_with(header_.provenance->physics.G) &&
         has_units_from_before_they_were_checked(file_)) {
@@ -137,6 +148,7 @@ class GadgetHdf5 : public SnapshotFile {
       throw DataError("the header counts {} particles of type {}, but {} is missing", count, type, name);
     }
     types_[type].emplace(hdf5::open_child(file_, name), name, type, header_);
+    header_.cosmology.has_comoving_tables |= types_[type]->is_comoving();
   }
 
   hdf5::Handle file_;

@@ -10,6 +10,8 @@
 #include <map>
 #include <mutex>
 
+#include "formats/binary_file.h"
+
 namespace driftwell::hdf5 {
 namespace {
 
@@ -144,6 +146,19 @@ bool is_file(const std::filesystem::path& path) {
 Handle open_file(const std::filesystem::path& path, bool writable) {
   const LibraryTurn turn;
   return Handle(H5Fopen(path.c_str(), writable ? H5F_ACC_RDWR : H5F_ACC_RDONLY, access_without_locks().id()));
+}
+
+// A writer sets a flag in the superblock when it opens the file, and clears it on closing. No call of the library
+// gives that flag, so it is read where the format's specification puts it.
+bool is_unclosed(const Handle& file, const std::filesystem::path& path) {
+  constexpr size_t kVersionAt = 8, kFlagsAtBeforeVersion2 = 20, kFlagsAt = 11;
+  constexpr int kHasWriter = 1, kIsConsistent = 2;  // Old libraries set both, and cleared neither.
+  const LibraryTurn turn;
+  hsize_t user_block = 0;
+  checked(H5Pget_userblock(Handle(H5Fget_create_plist(file.id())).id(), &user_block));
+  const Bytes start = BinaryFile(path).read(user_block, kFlagsAtBeforeVersion2 + 1);
+  const int flags = start[start[kVersionAt] < 2 ? kFlagsAtBeforeVersion2 : kFlagsAt];
+  return (flags & (kHasWriter | kIsConsistent)) == kHasWriter;
 }
 
 Handle create_file(const std::filesystem::path& path) {

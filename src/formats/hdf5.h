@@ -43,6 +43,8 @@ class Handle {
 
 bool is_file(const std::filesystem::path& path);
 Handle open_file(const std::filesystem::path& path, bool writable);
+// Whether the file at `path`, which is open as `file`, has a writer or had one that never closed it.
+bool is_unclosed(const Handle& file, const std::filesystem::path& path);
 Handle create_file(const std::filesystem::path& path);
 Handle create_file_in_memory();
 Bytes file_image(const Handle& file);
@@ -77,6 +79,7 @@ class Table {
   template <class T>
   static Table create(const Handle& group, const std::string& name, size_t rows, size_t columns, bool can_grow);
 
+  const Handle& dataset() const { return dataset_; }
   size_t rows() const { return rows_; }
   size_t columns() const { return columns_; }
   bool holds_integers() const;

@@ -206,8 +206,14 @@ Inspection inspect(const ParticleSource& reader, const std::string& ic, const Ph
           fmt::format("{}: {}; if that is not meant, the table was only half written", file.string(), *remark));
     }
   });
-  if (const auto id = duplicates.find()) throw InputError("{}: duplicate particle ID {}: IDs must be unique", ic, *id);
   found.unedited_export = provenance && restored.state == provenance->digest;
+  if (reader.header().is_unclosed && !found.unedited_export && !choices.accept_unclosed) {
+    throw InputError(
+        "{}: its writer has not closed {}, so values may be missing: wait for that program, or write the file again; "
+        "pass --accept-unclosed if it is whole",
+        ic, reader.header().files > 1 ? "all of its files" : "it");
+  }
+  if (const auto id = duplicates.find()) throw InputError("{}: duplicate particle ID {}: IDs must be unique", ic, *id);
   if (found.unedited_export || choices.accept_zero_rows) {
     found.notes.clear();
   } else if (unwritten) {
@@ -222,10 +228,10 @@ void require_isolated(const std::string& ic, const SnapshotHeader& header, const
   if (const auto sign = sign_of_cosmology(header, initial.units, initial.physics, extent, survey.specimens())) {
     throw InputError(
         "{}: it is a cosmological snapshot ({}), and Driftwell has no expansion and no periodic box; pass "
-        "--cosmological-as-isolated to take its comoving coordinates and velocities as physical ones",
+        "--cosmological-as-isolated once you have made its coordinates and velocities physical",
         ic, *sign);
   }
-  if (!may_be_cut_from_a_box(header, extent)) return;
+  if (!may_be_cut_from_a_box(header, initial.units, extent)) return;
   initial.notes.push_back(fmt::format(
       "{} has the header of a cosmological snapshot, but its particles do not show that it is one, so it is "
       "taken as isolated; if it was cut from a box, add the Hubble flow to its velocities first",
@@ -453,11 +459,11 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
     const Physics whole = physics_for_default_step(*model, choices, physics);
     const ModelDefaults defaults = defaults_for(choices.version);
     const auto is_kept = [](double own, double given) { return own == 0 || own == given; };
-    const bool has_other_lengths = defaults == ModelDefaults::current &&
-                                   !std::ranges::equal(model->softening_of_whole(), whole.softening, is_kept);
+    const bool is_since_0_7 = defaults == ModelDefaults::current || defaults == ModelDefaults::of_0_7;
+    const bool has_other_lengths =
+        is_since_0_7 && !std::ranges::equal(model->softening_of_whole(), whole.softening, is_kept);
     double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps, has_other_lengths);
-    if (defaults == ModelDefaults::current && !model->is_benchmark())
-      dt = std::min(dt, model->external_time_step(whole));
+    if (is_since_0_7 && !model->is_benchmark()) dt = std::min(dt, model->external_time_step(whole));
     physics.dt = std::copysign(dt, physics.dt);
     physics.guards_dt = !model->is_benchmark() && defaults != ModelDefaults::before_0_6;
   }
@@ -474,10 +480,17 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
 
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
   const auto open_model = [&](const std::string& text) {
-    const ModelInUnits model = settle_model_units(with_newest_version(text, defaults_for(choices.version)), choices);
+    const ModelInUnits model =
+        settle_model_units(with_surroundings(with_newest_version(text, defaults_for(choices.version)),
+                                             choices.external.value_or(ExternalPotentials()), !choices.softening),
+                           choices);
     if (EncounterWithFiles::is_named_by(model.text)) return open_encounter_with_files(ic, model, choices);
     InitialConditions initial = open_stored_model(model.text, choices);
     initial.units = model.units;
+    if (!has_physical_defaults(text) && !initial.physics.external.empty()) {
+      initial.notes.emplace_back(
+          "this model's velocities take no account of --external; `galaxy` is in equilibrium with it");
+    }
     initial.notes.insert(initial.notes.end(), model.notes.begin(), model.notes.end());
     return initial;
   };

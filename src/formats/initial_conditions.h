@@ -35,6 +35,7 @@ struct PhysicsChoices {
   bool gas_as_collisionless = false;
   bool cosmological_as_isolated = false;
   bool accept_zero_rows = false;
+  bool accept_unclosed = false;
   MassSource masses_from = MassSource::both;
   bool ignore_units = false;  // For a caller that only computes steps from a file, since no step depends on them.
   bool new_grid = false;      // Choose the grid again, even where an export's own would be kept.

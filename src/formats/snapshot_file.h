@@ -19,7 +19,9 @@ using TypeCounts = std::array<uint64_t, kTypes>;
 // What a header says of an expanding universe. Any of it may be left over from another run: see cosmology.h.
 struct Cosmology {
   std::optional<bool> is_comoving;
+  bool has_comoving_tables = false;  // The attributes of the coordinates say so. Those are never left over.
   std::optional<double> redshift;
+  std::optional<double> scale_factor;  // If the header has one besides its time.
   double omega_matter = 0;
   bool is_tipsy = false;  // That format has a convention in place of these fields.
 };
@@ -37,6 +39,7 @@ struct SnapshotHeader {
   Cosmology cosmology;
   std::array<double, kTypes> mass_table{};  // The mass of every particle of a type, or 0.
   Doubt doubt = Doubt::none;                // A pool has marked it as a step that is not sound.
+  bool is_unclosed = false;                 // Its writer has not closed it, or one of its files.
 };
 
 // Particles of one type. Nothing in it has been checked but the lengths.

@@ -142,6 +142,8 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
       throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];
     header_.doubt = std::max(header_.doubt, other.doubt);
+    header_.is_unclosed |= other.is_unclosed;
+    header_.cosmology.has_comoving_tables |= other.cosmology.has_comoving_tables;
   }
   if (totals && totals != low_words(header_.counts)) {
     throw InputError("{}: it is inconsistent: the header's total counts by type are {}, but it holds {}", name, *totals,

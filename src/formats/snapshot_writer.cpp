@@ -143,8 +143,10 @@ class SnapshotWriter::Files {
     const double count = std::accumulate(totals_.begin(), totals_.end(), 0.0);
     const auto mean = [&](const Vector& sum) { return Vector{sum[0] / count, sum[1] / count, sum[2] / count}; };
     if (count == 0 || !yt_needs_a_box(low_, high_, header(0).box_size, mean(sum_), mean(sum_of_squares_))) return;
-    spdlog::info("yt would guess a wrong box for this file, so give yt.load bounding_box=[[-{0:.2g}, {0:.2g}]] * 3",
-                 3 * std::max(-std::ranges::min(low_), std::ranges::max(high_)));
+    spdlog::info(
+        "to read this file with yt, import driftwell.yt_frontend, or give yt.load bounding_box=[[-{0:.2g}, {0:.2g}]] * "
+        "3",
+        3 * std::max(-std::ranges::min(low_), std::ranges::max(high_)));
   }
 
   void append(const Particles& particles, std::span<const Force> forces) {

@@ -66,7 +66,7 @@ void replace_parts(std::span<const fs::path> parts, std::span<const std::unique_
       sync();
     }
     for (size_t number = drafts.size(); number-- > 1;) drafts[number]->publish();
-    if (has_old) sync();
+    if (has_old || drafts.size() > 1) sync();  // The first part must not outlast a crash without the others.
     drafts[0]->publish();
   } catch (const DataError&) {
     try {

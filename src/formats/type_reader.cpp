@@ -103,6 +103,20 @@ void TypeReader::read(uint64_t first, Batch& batch) const {
   if (residuals_) residuals_->read<int64_t>(first, batch.residual);
 }
 
+// GADGET-4 and AREPO write a power of the scale factor, which is 0 unless the run was comoving. SWIFT's power is the
+// same in every run, but its two factors differ only in a comoving one.
+bool TypeReader::is_comoving() const try {
+  const auto number = [&](const char* name) {
+    const auto values = hdf5::read_attribute<double>(coordinates_.stored().dataset(), name);
+    return values.empty() ? std::nullopt : std::optional(values[0]);
+  };
+  const auto plain = number("Conversion factor to CGS (not including cosmological corrections)"),
+             physical = number("Conversion factor to physical CGS (including cosmological corrections)");
+  return number("a_scaling").value_or(0) != 0 || (plain && physical && plain != physical);
+} catch (const DataError&) {
+  return false;  // No run needs these attributes, so text in their place does not get the file refused.
+}
+
 void TypeReader::read_ids(uint64_t first, std::vector<uint64_t>& ids) const {
   if (!ids_) return std::iota(ids.begin(), ids.end(), first_id_ + first);
   const auto take = [&](const auto& values) {

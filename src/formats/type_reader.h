@@ -34,6 +34,8 @@ class TypeReader {
   TypeReader(const hdf5::Handle& group, const std::string& name, int type, const SnapshotHeader& header);
 
   void read(uint64_t first, Batch& batch) const;
+  // Whether the attributes of its coordinates say that they are comoving.
+  bool is_comoving() const;
 
  private:
   // PKDGRAV lists each different mass once. Either each particle names its class, or the classes are ranges of IDs.

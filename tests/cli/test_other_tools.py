@@ -31,3 +31,16 @@ def test_yt_finds_a_galaxy_wherever_its_box_put_it(centre, box, escaper, split, 
     evolve(tmp_path / "in.hdf5", 0, *PHYSICS, *split)
     inside = (np.linalg.norm(snapshot.position - centre, axis=1) < 20).sum()
     assert count_in_yt_sphere(min(tmp_path.glob("out*.hdf5")), [centre] * 3, 20) == inside
+
+
+def test_swifts_initial_conditions_need_only_the_totals(rng, evolve, refused, tmp_path):
+    def without_counts(path):
+        with h5py.File(path, "r+") as file:
+            for name in "NumPart_ThisFile", "MassTable", "Time":
+                del file["Header"].attrs[name]
+        return path
+
+    snapshot = blob(rng, 100) + blob(rng, 20, type=4)
+    whole = evolve(write_hdf5(tmp_path / "in.hdf5", snapshot), 0, *PHYSICS)
+    assert evolve(without_counts(tmp_path / "in.hdf5"), 0, *PHYSICS).digests == whole.digests
+    assert "NumPart_ThisFile" in refused(without_counts(write_hdf5(tmp_path / "in.hdf5", snapshot, files=2)), *PHYSICS)

@@ -41,3 +41,16 @@ def test_a_split_export_names_its_first_part_and_leaves_no_older_export_under_th
     out.write_text("somebody's notes")
     assert driftwell(*export, "--particles-per-file", 100, check=False).returncode == 2
     assert out.read_text() == "somebody's notes"
+
+
+def test_the_other_parts_have_lasting_names_before_the_first_gets_its_own(tmp_path):
+    log, folder = tmp_path / "syncs", tmp_path / "out"
+    folder.mkdir()
+    evolve(IC, folder / "state.hdf5", env=with_file_faults(tmp_path, SYNC_LOG=log, KILLING_RENAME=4), check=False)
+    assert sorted(path.name for path in folder.glob("state*")) == ["state.1.hdf5", "state.2.hdf5", "state.3.hdf5"]
+    assert log.read_text().splitlines()[-1] == str(folder)
+
+
+def test_a_folder_that_cannot_be_synced_takes_a_snapshot(tmp_path):
+    evolve(IC, tmp_path / "state.hdf5", env=with_file_faults(tmp_path, UNSYNCABLE_FOLDERS=1))
+    assert evolve_digests(tmp_path / "state.0.hdf5", 0) == evolve_digests(IC, 1)[1:]

@@ -1,9 +1,10 @@
 // Preloaded into the program, to watch its syncs, to spoil one of its renames, or to hang its writes or syncs.
 //
-// SYNC_LOG names a file that gets the path of everything that is synced. The rename with the number FAILING_RENAME fails
-// with EIO, and at the one with the number KILLING_RENAME the process is killed. Writes to paths that contain
+// SYNC_LOG names a file that gets the path of everything that is synced. The rename with the number FAILING_RENAME
+// fails with EIO, and at the one with the number KILLING_RENAME the process is killed. Writes to paths that contain
 // HUNG_FOLDER hang, until the file that HUNG_UNTIL names exists. HUNG_STREAMS does the same for the large writes of
 // streams. Syncs of data whose paths match the pattern HUNG_SYNCS hang while the file that HUNG_WHILE names exists.
+// With UNSYNCABLE_FOLDERS, the sync of any folder fails with EINVAL.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -13,6 +14,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -75,6 +77,11 @@ int fsync(int descriptor) {
     const int log = open(getenv("SYNC_LOG"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
     dprintf(log, "%s\n", path_of(descriptor, path));
     close(log);
+  }
+  struct stat status;
+  if (getenv("UNSYNCABLE_FOLDERS") && fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode)) {
+    errno = EINVAL;
+    return -1;
   }
   return (int)syscall(SYS_fsync, descriptor);
 }

@@ -1,10 +1,10 @@
-# A table that was half written in one block was read with zeros
+# Half-written and unclosed files were read with zeros
 
 **How it showed.** A writer declared `Masses` without chunks, wrote half of it and closed the file. The input was accepted, and
 half of its particles were massless. A binary file that was given its full size first and filled later did the same.
 
 **Cause.** HDF5 allocates a whole block at the first write to it, and keeps no record of which values were written.
-[The reader's check](bugs/missing-values-read-as-zeros.md) sees only blocks that are absent.
+[The reader's check](missing-values-read-as-zeros.md) sees only blocks that are absent.
 
 **The choice.** A half-written file equals, byte for byte, a valid one whose massless tracers come last. We once concluded that
 no fix was possible. But a wrong refusal costs one flag, and a wrong acceptance costs a run. So such a file needs `--accept-zero-rows`.
@@ -34,9 +34,13 @@ We looked at these again after release 0.6. Each has the very tables of an input
 
 The manual of release 0.6 names all three as needing no flag (P378). `tests/cli/test_files_with_two_meanings.py` writes each pair, and the pair below, and checks that no byte differs.
 
-**What stays open.** We expected the first test of this bug to pass now, and it did not. It deletes `Masses` before it declares the table again, and HDF5
+**A table in the place of a deleted one.** We expected the first test of this bug to pass now, and it did not. It deletes `Masses` before it declares the table again, and HDF5
 gives the new table the old one's bytes. So its unwritten rows were never zeros, but the old masses of 0.25. That file equals, byte for byte, a whole one
-with two masses, which is an ordinary input. We compared such a pair, in HDF5's earliest and latest file formats, and no byte differs. So no reader can detect it. `tests/known_issues/test_half_written_table.py` keeps the case.
+with two masses, which is an ordinary input. We compared such a pair, in HDF5's earliest and latest file formats, and no byte differs. So no reader can detect it.
+
+**A writer that never closed the file.** We had called all of this undecidable, but each of those pairs was closed cleanly, as a tester (a model) pointed out. A writer that is killed, or still runs, leaves a flag in HDF5's superblock.
+Such a file now needs `--accept-unclosed` (`tests/cli/test_unclosed_files.py`). In the newest format the library itself refuses it, and names `h5clear`. Old libraries left the flags at 3 in sound files, so that value passes.
+A shared `flock` was proposed too. It adds nothing, since the library sets the flag on opening, and also where locks are off. The binary formats have no such mark.
 
 **Test.** `tests/cli/test_doubtful_inputs.py`. It fails with release 0.5.0.
 
