@@ -40,6 +40,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Particles and steps
 
 - [Choosing the grid](choosing-the-grid.md): the integer grids come from the input, and are no finer than is useful.
+- [Galaxies among others](galaxies-among-others.md): equilibrium in external potentials, and a softening of its own for a small companion.
 - [Coding the kicks](coding-the-kicks.md): each kick is stored as its difference from the last, in under three bytes.
 - [A step without a root](a-step-without-a-root.md): one exchange between groups replaces three rounds through the leader.
 - [Substeps](substeps.md): several leapfrog steps in one committed step, for fast servers with disks that wear.
@@ -68,6 +69,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Storage and files
 
+- [Open space in yt](open-space-in-yt.md): why no file can give yt its domain, and a reader that does.
 - [Storing a step](storing-a-step.md): a base and a log of changes, against whole slices.
 - [The log's layout](log-layout.md): one sync a step, and old steps go by deleting whole files.
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
@@ -229,7 +231,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
-- [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
@@ -237,7 +238,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [The forces of a large run with substeps cannot be checked](bug-forces-unchecked-with-substeps.md)
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
-- [A table that was half written in one block was read with zeros](bug-half-written-table.md)
 - [A plain invitation of release 0.6 or older stays valid for almost any host](bug-old-invitations-pose-as-hosts.md)
 - [A signed read, upload or `trust-disks` counts once on each server](bug-signature-counts-on-each-server.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
@@ -271,4 +271,3 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [`resume` accepts a stopped run whose room has been given to others](bug-resume-skips-the-check-of-room.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](bug-too-many-peers-in-a-mass-enrolment.md)
-- [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

@@ -118,9 +118,11 @@ class Step:
             return int(self._fetch(file, "/particles", dict(selection, fields=fields, format="hdf5"))["Driftwell-Step"])
 
     def yt(self, fields=None, **selection):
-        """The particles as a yt dataset, whose domain is a cube around them. It always has their masses, since yt
-        cannot open gas without them."""
+        """The particles as a yt dataset, whose domain is a cube around them in open space. It always has their masses,
+        since yt cannot open gas without them."""
         import yt
+
+        from .yt_frontend import cube_around
 
         if fields is not None:
             names = fields.split(",") if isinstance(fields := decoded(fields), str) else map(decoded, fields)
@@ -129,7 +131,9 @@ class Step:
         try:
             path = Path(folder, "cutout.hdf5")
             self.save(path, fields, **selection)
-            dataset = yt.load(path, bounding_box=_cube_around(path))
+            if cube_around(path) is None:
+                raise BadRequest("yt needs at least one particle, with its coordinates, and this selects none")
+            dataset = yt.load(path)
         except BaseException:
             shutil.rmtree(folder)
             raise
@@ -350,16 +354,3 @@ class Step:
         with self._highest_lock:
             self._highest = max(self._highest, int(headers["Driftwell-Step"]))
         return headers
-
-
-def _cube_around(path):
-    import h5py
-
-    with h5py.File(path) as file:
-        groups = [group["Coordinates"][:] for group in file.values() if "Coordinates" in group]
-    if not any(map(len, groups)):
-        raise BadRequest("yt needs at least one particle, with its coordinates, and this selects none")
-    coordinates = np.concatenate(groups)
-    low, high = coordinates.min(axis=0), coordinates.max(axis=0)
-    reach = 0.505 * (high - low).max() or 1  # yt leaves out a particle that lies on a face.
-    return np.stack([(low + high) / 2 - reach, (low + high) / 2 + reach], axis=1)

@@ -30,3 +30,10 @@ def test_in_the_advised_box_yt_does_not_wrap_one_galaxy_onto_the_other(middle, e
     data = yt.load(out, bounding_box=json.loads(re.search(r"bounding_box=(.*) \* 3", said)[1]) * 3)
     found = data.sphere(data.arr(centre, "code_length"), (50, "code_length"))["all", "particle_mass"]
     assert len(found) == (np.linalg.norm(pair.position - centre, axis=1) < 50).sum()
+
+
+def test_in_the_advised_box_yt_plots_a_system_about_the_origin(evolve, tmp_path):
+    result = evolve("plummer:n=500", 0)
+    data = yt.load(result.path, bounding_box=json.loads(re.search(r"bounding_box=(.*) \* 3", result.stderr)[1]) * 3)
+    plot = yt.ParticleProjectionPlot(data, "z", ("all", "particle_mass"))
+    assert np.nansum(plot.frb["all", "particle_mass"]).to_value("code_mass") == pytest.approx(100)

@@ -1,0 +1,87 @@
+"""Makes `yt.load` take a Driftwell snapshot for what it is: particles in open space.
+
+A GADGET header can only describe a periodic box that begins at the origin, so yt's own reader misses particles or wraps
+them round. yt 4.2 and later import this module by themselves. With an older one, import it before `yt.load`.
+"""
+
+import functools
+import os
+from typing import Any, Callable, Iterator
+
+import numpy as np
+from yt.frontends.arepo.api import ArepoHDF5Dataset
+from yt.frontends.gadget.api import GadgetHDF5Dataset
+from yt.utilities.on_demand_imports import _h5py as h5py  # Its absence must not spoil the loading of other formats.
+
+ROWS_AT_ONCE = 1 << 20
+MARGIN = 1.01  # yt leaves out a particle that lies on a face.
+
+
+def _is_ours(path: str) -> bool:
+    try:
+        with h5py.File(path, "r") as file:
+            return "Driftwell" in file
+    except (ImportError, OSError):
+        return False
+
+
+def _coordinates(path: str) -> Iterator[Any]:
+    with h5py.File(path, "r") as file:
+        for table in (group["Coordinates"] for group in file.values() if "Coordinates" in group):
+            for first in range(0, len(table), ROWS_AT_ONCE):
+                yield table[first:first + ROWS_AT_ONCE]
+
+
+def cube_around(*paths: Any) -> Any:
+    """The least and the greatest corner of a cube that holds the particles of these files, or None without any."""
+    bounds = [bound for path in paths for rows in _coordinates(path) for bound in (rows.min(0), rows.max(0))]
+    if not bounds:
+        return None
+    low, high = np.min(bounds, 0), np.max(bounds, 0)
+    reach = MARGIN * (high - low).max() / 2 or 1
+    return (low + high) / 2 - reach, (low + high) / 2 + reach
+
+
+def _cut_to_domain(make_region: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+    """yt refuses a box that leaves a domain which is not periodic. One wholly outside becomes a slab of the margin."""
+    region = make_region(*args, **kwargs)
+    dataset = region.ds
+    if not any(dataset.periodicity):
+        low, high = dataset.domain_left_edge, dataset.domain_right_edge
+        slab = (high - low) * (MARGIN - 1) / 4
+        region.left_edge = np.minimum(np.maximum(region.left_edge, low), high - slab)
+        region.right_edge = np.maximum(np.minimum(region.right_edge, high), low + slab)
+    return region
+
+
+class DriftwellDataset(GadgetHDF5Dataset):  # type: ignore[misc]
+    """A `bounding_box` still gives the periodic box that it gives without this class."""
+
+    @classmethod
+    def _is_valid(cls, filename: str, *args: Any, **kwargs: Any) -> bool:
+        return _is_ours(filename) and GadgetHDF5Dataset._is_valid(filename)
+
+    def _parse_parameter_file(self) -> None:
+        has_bounding_box = getattr(self, "_domain_override", False)
+        super()._parse_parameter_file()
+        parts = [self.filename_template]
+        if self.file_count > 1:
+            parts = [self.filename_template % {"num": number} for number in range(self.file_count)]
+        if not has_bounding_box and (cube := cube_around(*parts)):
+            self.domain_left_edge, self.domain_right_edge = cube
+            self._periodicity = (False, False, False)
+        # yt keeps its index beside the file, and would use one that was made for another domain.
+        self._domain_override = True
+        self.index_filename: str = self.index_filename or os.devnull
+
+    def _setup_classes(self) -> None:
+        super()._setup_classes()
+        self.region: Callable[..., Any] = functools.partial(_cut_to_domain, self.region)
+
+
+class DriftwellDatasetWithUnits(DriftwellDataset, ArepoHDF5Dataset):  # type: ignore[misc]
+    """A snapshot in other units than GADGET's has AREPO's mark, with which yt reads them."""
+
+    @classmethod
+    def _is_valid(cls, filename: str, *args: Any, **kwargs: Any) -> bool:
+        return _is_ours(filename) and ArepoHDF5Dataset._is_valid(filename)

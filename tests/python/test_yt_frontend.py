@@ -1,0 +1,53 @@
+"""With the package's reader, yt selects from and plots any snapshot rightly, and needs no argument."""
+
+import re
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from support.program import ROOT, driftwell
+from support.snapshots import read_hdf5, write_hdf5
+from support.workloads import blob
+
+pytest.importorskip("yt")
+
+# The reader stays registered once it is imported, so it gets a process of its own.
+SCRIPT = """
+import sys, numpy as np, yt
+path, middle = sys.argv[1], float(sys.argv[2])
+yt.load(path).index  # yt's own reader leaves an index for another domain.
+import driftwell.yt_frontend
+data = yt.load(path)
+def at(*place):
+    return data.arr(np.add(place, middle), "code_length")
+def count(selection):
+    return len(selection["all", "particle_mass"])
+yt.ParticleProjectionPlot(data, "z", ("PartType1", "particle_mass")).save(path + ".png")
+print(count(data.all_data()), count(data.sphere(at(-50, 0, 0), (50, "code_length"))),
+      count(data.sphere(at(-50, 0, 0), (1, "code_length"))), count(data.sphere(at(170, 0, 0), (60, "code_length"))),
+      count(data.box(at(0, -1e3, -1e3), at(1e3, 1e3, 1e3))), count(data.box(at(900, 0, 0), at(1e3, 1e3, 1e3))),
+      round(data.length_unit.to_value("pc")),
+      yt.load(path, bounding_box=[[-2e3, 2e3]] * 3).domain_width.d[0].astype(int))
+"""
+
+
+@pytest.mark.parametrize("middle, flags, parsecs", [
+    (0, [], 1000), (-300, ["--particles-per-file", 700], 1000), (500, ["--unit-length", 3.085678e18], 1)])
+def test_yt_needs_no_argument(middle, flags, parsecs, tmp_path):
+    rng = np.random.default_rng(1)
+    pair = blob(rng, 1000, 1, 0.5, np.add([-50, 0, 0], middle)) + blob(rng, 900, 1, 0.5, np.add([50, 0, 0], middle))
+    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", pair), "--softening", 0.1, "--dt", 1e-4, "--G", 43007.1,
+              "--steps", 0, "--out", tmp_path / "out.hdf5", *flags)
+    files = sorted(tmp_path.glob("out*.hdf5"))
+    near = (np.linalg.norm(read_hdf5(*files).position - middle + [50, 0, 0], axis=1) < 1).sum()
+    done = subprocess.run([sys.executable, "-B", "-c", SCRIPT, files[0], str(middle)], cwd=ROOT / "python",
+                          capture_output=True, text=True)
+    assert done.stdout.split() == [str(value) for value in (1900, 1000, near, 0, 900, 0, parsecs, 4000)], done.stderr
+
+
+def test_the_entry_point_names_the_reader():
+    declared = re.search(r'entry-points\."yt\.frontends"\]\n\w+ = "(.*):(.*)"', (ROOT / "python/pyproject.toml").read_text())
+    check = f"import {declared[1]} as module; assert not module.{declared[2]}._is_valid({str(ROOT / 'README.md')!r})"
+    subprocess.run([sys.executable, "-B", "-c", check], cwd=ROOT / "python", check=True)
