@@ -22,6 +22,11 @@ class Evolved:
     def digests(self):
         return [line["digest"] for line in self.lines]
 
+    @property
+    def remarks(self):
+        """The lines of stderr, but for the advice to users of yt, which nearly every snapshot gets."""
+        return [line for line in self.stderr.splitlines() if " info to read this file with yt, " not in line]
+
     def snapshot(self):
         return read_hdf5(self.path)
 

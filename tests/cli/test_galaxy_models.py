@@ -67,7 +67,7 @@ def test_the_disc_stays_as_it_is(evolve):
         assert disc.ring_masses(edges) == pytest.approx(first.ring_masses(edges), rel=0.06)
         assert np.abs(disc.z).mean() == pytest.approx(np.abs(first.z).mean(), rel=0.04)
         assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=1e-4)
-        assert not result.stderr
+        assert not result.remarks
 
 
 def test_the_default_step_follows_the_softening(evolve):
@@ -182,7 +182,7 @@ def test_a_file_describes_an_encounter(evolve, tmp_path):
 
 
 def test_the_demo_warns_of_nothing(evolve):
-    only_line, = evolve(ROOT / "examples/encounter.toml", 5).stderr.splitlines()
+    only_line, = evolve(ROOT / "examples/encounter.toml", 5).remarks
     assert re.search(r" info galaxy 2 starts .* expect a first pericentre of 6 ", only_line)
 
 
@@ -202,7 +202,7 @@ def assert_refused(driftwell, ic, words):
     ("encounter:eccentricity=0.5,separation=100", "apocentre 30"), ("encounter:separation=5", "never has"),
     ("encounter:3.inclination=5", "no parameter '3.inclination'"), ("encounter:1.pericentre=5", "galaxy 1 has no"),
     ("encounter:n=100,1.n=100", "add up to 100"), ("encounter:n=100,1.n=40,2.n=40", "add up to 80"),
-    ("encounter:alone=3", "alone must"), ("encounter:version=5", "version must"),
+    ("encounter:alone=3", "alone must"), ("encounter:version=6", "version must"),
     ("encounter:2.x=5,2.pericentre=3", "no parameter 'pericentre'"), ("missing.toml", "no such file"),
 ])
 def test_senseless_parameters_are_refused_with_the_reason(ic, words, driftwell):

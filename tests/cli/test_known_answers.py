@@ -79,4 +79,4 @@ def test_the_diagnostics_match_direct_summation(evolve):
 def test_a_coarse_step_draws_a_warning_and_the_defaults_do_not(evolve):
     assert "too coarse" in evolve("merger:n=5000", 1, "--dt", 0.05).stderr
     for model in "merger:n=50", "merger:n=5000", "merger:n=40000", "plummer:n=5000", "collapse:n=5000":
-        assert evolve(model, 2).stderr == ""
+        assert evolve(model, 2).remarks == []
