@@ -649,3 +649,5 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 ## Release 0.8
 
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
+- Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. Review pending.
+- Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. Review pending.
