@@ -45,9 +45,6 @@ class SmallPool {
     uint64_t memory_bytes = 0;
     float planned_count = 0;
     Physics physics = test_physics();
-    bool hedges_at_random = false;
-    // May change a message of a hedged walk on its way, and returns whether it arrives.
-    std::function<bool(pb::Hedge&)> meddle = [](pb::Hedge&) { return true; };
     std::function<void(pb::Migrants::Transfer&)> change_migrants = [](pb::Migrants::Transfer&) {};
   };
 
@@ -134,7 +131,6 @@ class SmallPool {
     Duration process_cpu_time() const override { return {}; }
 
     void send(std::span<const ServerId> to, pb::StepMessage message) override {
-      if (message.has_hedge() && !pool_.options_.meddle(*message.mutable_hedge())) return;
       for (int i = 0; i < message.migrants().transfers_size(); ++i)
         pool_.options_.change_migrants(*message.mutable_migrants()->mutable_transfers(i));
       if (message.has_member_summary()) pool_.rounds.insert({{message.step()}, message.round()});
@@ -219,7 +215,6 @@ class SmallPool {
     pb::Run& run = *plan.mutable_start()->mutable_run();
     run.set_id(kRun);
     run.set_audit_share(0.2);
-    if (options_.hedges_at_random) run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
     *run.mutable_physics() = to_wire(options_.physics);
     for (const auto& [id, server] : servers_) {
       if ((id - 1) % options_.group_size == 0) plan.add_groups();
@@ -470,60 +465,6 @@ TEST(StepRunner, TakesMigrantsThatAnOlderVersionHasNotSummed) {
   const SmallPool pool(particles, std::vector(3, plan_for(particles, {1, 2, 3}, 3)),
                        {.change_migrants = &pb::Migrants::Transfer::clear_sum});
   EXPECT_EQ(pool.tallies, serial_tallies(particles, 2));
-}
-
-std::vector<Plan> plans_to_hedge(const Particles& particles) {
-  return std::vector(7, plan_for(particles, {1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3}, 3));
-}
-
-TEST(HedgedWalks, ChangeNoRecordAndNoEnergyInAnyKindOfRun) {
-  std::vector kinds(4, test_physics());
-  kinds[1].accuracy = 1e-5;  // Its kicks are too wide to code.
-  kinds[2].substeps = 3;
-  kinds[3].dt = -kinds[3].dt;
-  kinds[3].version = kOldestPhysicsVersion;
-  for (size_t i = 0; i < kinds.size(); ++i) {
-    SCOPED_TRACE(i);
-    const Particles particles = random_particles(i == 0 ? 150'000 : 600, 10);
-    const SmallPool plain(particles, plans_to_hedge(particles), {.physics = kinds[i]});
-    SmallPool hedged(particles, plans_to_hedge(particles), {.seed = i, .physics = kinds[i], .hedges_at_random = true});
-    EXPECT_GT(hedged.events["helper's kicks used"], 0);
-    EXPECT_EQ(hedged.events["helper's kicks refuted"] + hedged.events["hedged walk failed"], 0);
-    EXPECT_EQ(hedged.tallies, plain.tallies);
-    EXPECT_TRUE(hedged.records == plain.records);
-    EXPECT_TRUE(hedged.diagnostics == plain.diagnostics);
-  }
-}
-
-TEST(HedgedWalks, HoldNobodyUpIfTheirMessagesAreLostOrSpoilt) {
-  const Particles particles = random_particles(600, 11);
-  const std::vector<std::function<bool(pb::Hedge&)>> mishaps{[](pb::Hedge& hedge) { return !hedge.has_request(); },
-                                                             [](pb::Hedge& hedge) { return !hedge.has_result(); },
-                                                             [](pb::Hedge& hedge) {
-                                                               if (!hedge.result().kicks().empty())
-                                                                 (*hedge.mutable_result()->mutable_kicks())[20] ^= 1;
-                                                               return true;
-                                                             },
-                                                             [](pb::Hedge& hedge) {
-                                                               if (hedge.has_request())
-                                                                 hedge.mutable_request()->mutable_brief()->resize(40);
-                                                               return true;
-                                                             }};
-  for (const auto& mishap : mishaps) {
-    SmallPool pool(particles, plans_to_hedge(particles), {.hedges_at_random = true, .meddle = mishap});
-    EXPECT_EQ(pool.tallies, serial_tallies(particles, 6));
-    EXPECT_GT(pool.events["help asked for"], 0);
-    EXPECT_EQ(pool.events["helper's kicks used"], 0);
-  }
-}
-
-TEST(HedgedWalks, AreDeclinedByAServerWithNoMemoryToSpare) {
-  const Particles particles = random_particles(600, 12);
-  SmallPool pool(particles, plans_to_hedge(particles),
-                 {.memory_bytes = 70'000, .planned_count = 400, .hedges_at_random = true});
-  EXPECT_EQ(pool.tallies, serial_tallies(particles, 6));
-  EXPECT_GT(pool.events["help declined"], 0);
-  EXPECT_EQ(pool.events["slice walked for its owner"], 0);
 }
 
 TEST(SummaryRoutes, GiveEachWorkerOneProviderInEveryOtherGroupThatHasWorkers) {

@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults.catalogue import GROUPS, HELPERS, ROWS
+from faults.catalogue import GROUPS, ROWS
 from faults.machines import shell
 from faults.record import unix_time
 from faults.stage import Stage
@@ -27,8 +27,7 @@ from support.program import driftwell
 # The pool gets a loopback, mounts and processes of its own. However the campaign ends, they end with it.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 DAY_S = 86400
-SETS = {"all": [fault for group in GROUPS.values() for fault in group], **GROUPS, "rows": ROWS,
-        "helpers": HELPERS}
+SETS = {"all": [fault for group in GROUPS.values() for fault in group], **GROUPS, "rows": ROWS}
 FAULTS = {fault.__name__: fault for faults in SETS.values() for fault in faults}
 
 

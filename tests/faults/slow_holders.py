@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Slows and pauses the servers of a run that is large enough for sorted steps and real hedges, and checks the answers.
+"""Slows and pauses the servers of a run that is large enough for sorted steps and hedged queries, and checks the answers.
 
 Visitors stay on steps that were once the latest. Each answer must equal NumPy's on the same step from `evolve`, and
 scheduled snapshots must be whole while a lab is down. It needs root, and exits with 1 if anything was wrong.
@@ -75,7 +75,7 @@ def hiccup(stage):
         stage.linger(0, 0.6)
 
 
-def kill_a_helper(stage):
+def kill_beside_a_slow_server(stage):
     slow = stage.anyone()
     victim = stage.random.choice(stage.others(stage.lab_of(slow)))
     with Throttle(slow.server.pid, 0.2):
@@ -107,7 +107,7 @@ def fetch_snapshots_without_a_lab(stage):
     stage.start(lab)
 
 
-FAULTS = [crawl, crawl, hiccup, hiccup, kill_a_helper, crashes.pause_worker, network.cut_off_lab,
+FAULTS = [crawl, crawl, hiccup, hiccup, kill_beside_a_slow_server, crashes.pause_worker, network.cut_off_lab,
           disks.return_on_old_disk, disks.return_on_empty_disk]
 
 
@@ -156,8 +156,7 @@ def check(stage, ic):
     for step, digest in [*enumerate(stage.pool.digests), *stage.snapshots]:
         if digest != lines[step]["digest"]:
             yield f"step {step} has the digest {digest}, and not that of evolve"
-    hedges = sum(line.get("costs", {}).get("hedges_used", 0) for line in stage.pool.lines)
-    print(f"{stage.pool.step} steps, {hedges} hedged walks, {len(stage.snapshots)} snapshots, answers about",
+    print(f"{stage.pool.step} steps, {len(stage.snapshots)} snapshots, answers about",
           len(tasks), "steps, statuses", dict(collections.Counter(exchange["status"] for exchange in exchanges)))
 
 

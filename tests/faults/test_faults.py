@@ -17,7 +17,6 @@ HERE = Path(__file__).parent
 CAMPAIGNS = {
     **{group: [group] for group in GROUPS},
     "copies": ["copies", "--servers=3"],  # With more, the cut links would be part of the relay tree.
-    "helpers": ["helpers", "--audit-share=0", "--servers=5"],
     "losses_with_only_a_checkpoint": ["losses", "--from-file"],
     "a_minority_with_every_slice": ["--copies=5", "cut_off_voters", "split_by_lab", "kill_majority"],
     "three_servers": ["--servers=3", "kill_leader", "pause_worker", "cut_off_leader", "terminate", "kill_one_voter",

@@ -55,7 +55,7 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
 
 void Faults::strike() {
   back_up();
-  if (!waylays_helpers_ && chance_.happens(0.5)) waylay_helpers();
+  if (!waylays_heirs_ && chance_.happens(0.5)) waylay_heirs();
   const Kind kind = chance_.among(kinds_);
   if (!(this->*kind.strike)()) return;
   world_.timeline.count("fault", fmt::format("(fault) {}", kind.name));
@@ -230,25 +230,25 @@ bool Faults::cut_power_inside_a_job() {
   return host.up();
 }
 
-// From now on, a server may crash or be paused while it walks a slice for another.
-void Faults::waylay_helpers() {
-  waylays_helpers_ = true;
+// From now on, a server may crash or be paused just after it has taken over a hot slice.
+void Faults::waylay_heirs() {
+  waylays_heirs_ = true;
   world_.on_event = [this, before = world_.on_event](Host& host, std::string_view event) {
     before(host, event);
-    if (event != "hedged walk taken in" || !chance_.happens(0.5)) return;
-    later(chance_.between(0ms, 3 * world_.scenario.job_time), [this, &host] { strike_helper(host); });
+    if (event != "hot slices taken over" || !chance_.happens(0.5)) return;
+    later(chance_.between(0ms, 3 * world_.scenario.job_time), [this, &host] { strike_heir(host); });
   };
 }
 
-void Faults::strike_helper(Host& host) {
+void Faults::strike_heir(Host& host) {
   if (!host.wanted) return;
   referee_.note_fault();
   if (chance_.happens(0.5)) {
-    world_.timeline.count(host.name(), "(fault) a helper crashes");
+    world_.timeline.count(host.name(), "(fault) an heir crashes");
     host.crash();
     return restart_later(host);
   }
-  world_.timeline.count(host.name(), "(fault) a helper is paused");
+  world_.timeline.count(host.name(), "(fault) an heir is paused");
   host.pause();
   later(spell(), [&host] { host.resume(); });
 }

@@ -66,8 +66,8 @@ class Faults {
   bool destroy_both_holders();
   bool outage();
   bool ambush();
-  void waylay_helpers();
-  void strike_helper(Host& host);
+  void waylay_heirs();
+  void strike_heir(Host& host);
 
   Group wanted() const;
   Host& victim();
@@ -91,7 +91,7 @@ class Faults {
   std::map<ServerId, std::vector<Backup>> backups_;
   bool has_restored_machines_ = false;
   HostSet due_for_restart_;
-  bool waylays_helpers_ = false;
+  bool waylays_heirs_ = false;
   bool healed_ = false;
 };
 

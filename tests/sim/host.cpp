@@ -2,7 +2,6 @@
 
 #include "cluster/consensus/caps.h"
 #include "proto/cluster.pb.h"
-#include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {
 namespace {
@@ -41,10 +40,6 @@ World::World(uint64_t seed, const Options& options)
   // Half of the runs count as large, so that `latest` lags, and in half of them the caches hold nothing.
   if (seed / 4 % 2 == 0) query_options.small_run_particles_per_server = 0;
   if (seed / 8 % 2 == 0) query_options.memory_bytes = 0;
-  // An audit would bar the helpers, and so the whole pool.
-  const auto is_audited = [](const Job& job) { return job.run.audit_share() > 0; };
-  hedged_walks_compute_wrongly() =
-      seed % 5 == 0 && !is_audited(scenario.job) && std::ranges::none_of(scenario.later_jobs, is_audited);
   if (scenario.slowest_first_contact) fabric.contacts.emplace(timeline, *scenario.slowest_first_contact);
   for (const pb::Server& server : scenario.servers) hosts.emplace_back(*this, server);
 }

@@ -4,7 +4,6 @@
 
 #include "cluster/consensus/caps.h"
 #include "store/wire.h"
-#include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {
 namespace {
@@ -59,9 +58,6 @@ Referee::Referee(World& world, const Options& options)
   world_.on_event = [this](Host& host, std::string_view event) {
     require(ever_damaged_ || (event != "epoch stuck" && event != "bad packet"),
             "{} reports '{}' with no damage to blame", host.name(), event);
-    require(!promises_apply() || (event != "hedged walk failed" &&
-                                  (event != "helper's kicks refuted" || hedged_walks_compute_wrongly())),
-            "{} reports '{}' although all compute rightly", host.name(), event);
     require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
     if (event != "journal damaged" || has_stored_journal_.contains(host.id)) return;
     if (host.has_lost_power || !has_ever_caught_up_.contains(host.id)) without_journal_.insert(host.id);

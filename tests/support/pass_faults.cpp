@@ -2,10 +2,8 @@
 //
 //   DRIFTWELL_FLIP_FORCE_BITS=1          flips a bit in one force of every 16, as broken hardware might.
 //   DRIFTWELL_FLIP_FORCE_BITS=one-force  flips a bit in only one force of each pass.
-//   DRIFTWELL_FLIP_FORCE_BITS=hedged_walks flips a bit in every force, but only in the slices of other servers.
 //   DRIFTWELL_FLIP_PARTICLE_BIT=FIELD    flips the lowest bit of one owned particle's id, mass, position or velocity,
 //       once, at the end of the process's tenth pass with particles.
-//   DRIFTWELL_FREEZE_AS_A_HELPER=1       stops the process in the middle of its first hedged walk, until SIGCONT.
 //   DRIFTWELL_SKEW_FORCES=FACTOR         multiplies every force by FACTOR, as a hostile member might.
 //   DRIFTWELL_EXPENSIVE_REGION="FACTOR [SHARE [PASSES]]"
 //       makes force work FACTOR times more expensive in a stretch of the curve, and changes no result. The stretch
@@ -14,7 +12,6 @@
 #include <atomic>
 #include <bit>
 #include <cmath>
-#include <csignal>
 #include <cstdlib>
 #include <set>
 #include <sstream>
@@ -51,24 +48,19 @@ class PassFaults final : public PassHooks {
     const std::string flips = from_environment("DRIFTWELL_FLIP_FORCE_BITS");
     if (flips == "1") flip_every_ = kLanes;
     if (flips == "one-force") flip_every_ = SIZE_MAX;
-    flips_hedged_walks_ = flips == "hedged_walks";
     if (const std::string skew = from_environment("DRIFTWELL_SKEW_FORCES"); !skew.empty()) skew_ = std::stof(skew);
     std::istringstream(from_environment("DRIFTWELL_EXPENSIVE_REGION")) >> factor_ >> given_share_ >> passes_;
   }
 
   void on_begin(const Decomposition& decomposition, std::span<const OwnedRange> owned) override {
-    std::set servers(decomposition.owners.begin(), decomposition.owners.end());
-    is_hedged_walk_ = servers.erase(kHedgedWalk) > 0;
-    first_owned_ = is_hedged_walk_ || owned.empty() ? nullptr : owned.front().particles;
-    if (flips_hedged_walks_) flip_every_ = is_hedged_walk_ ? 1 : 0;
+    const std::set servers(decomposition.owners.begin(), decomposition.owners.end());
+    first_owned_ = owned.empty() ? nullptr : owned.front().particles;
     share_ = given_share_ > 0 ? given_share_ : 1 / static_cast<double>(servers.size());
     const double turns = kRegionStart + share_ * static_cast<double>(passes_++) / kPassesToMoveByWidth;
     start_ = turns - std::floor(turns);
   }
 
   void on_top_tree(const TopTree& top) override {
-    static std::atomic<bool> will_freeze = from_environment("DRIFTWELL_FREEZE_AS_A_HELPER") == "1";
-    if (is_hedged_walk_ && will_freeze.exchange(false)) DW_CHECK(std::raise(SIGSTOP) == 0);
     factors_.clear();
     const auto total = static_cast<double>(top.count());
     uint64_t rank = 0;
@@ -105,8 +97,6 @@ class PassFaults final : public PassHooks {
 
  private:
   size_t flip_every_ = 0;
-  bool flips_hedged_walks_ = false;
-  bool is_hedged_walk_ = false;
   float skew_ = 1;
   double factor_ = 1;
   double given_share_ = 0;

@@ -3,7 +3,7 @@
 With 7 servers in 3 labs, any one lab is a minority. The balancer is scrambled, so slices are always on the move.
 """
 
-from faults.catalogue import crashes, disks, helpers, network, outages, rows, voters
+from faults.catalogue import crashes, disks, network, outages, rows, voters
 
 GROUPS = {
     "crashes": [crashes.kill_worker, crashes.kill_leader, crashes.cut_voters_power, crashes.cut_leaders_power,
@@ -21,9 +21,6 @@ GROUPS = {
     "copies": [outages.black_out_while_copies_lag],
     "losses": [outages.lose_both_holders_for_a_while, outages.destroy_both_holders],
 }
-
-# These need the program driftwell_with_faults, and --audit-share 0.
-HELPERS = [helpers.cut_helpers_power, helpers.pause_helper, helpers.corrupt_helper]
 
 # These need more than 64 servers, in nine labs or so.
 ROWS = [rows.lose_go_betweens, rows.cut_lab_from_lab, rows.cut_lab_within, rows.cut_scattered_links,

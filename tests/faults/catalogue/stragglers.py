@@ -1,5 +1,5 @@
-"""Faults while backups walk for a server that is really slow. Only full_campaign.py has these. They need slices that
-are worth hedging, of about 300,000 particles a server, and --balance fixed, so that the slow one keeps its work."""
+"""Faults beside a server that is really slow. Only full_campaign.py has these. They need slices of about 300,000
+particles a server, and --balance fixed, so that the slow one keeps its work."""
 
 import concurrent.futures
 import contextlib
@@ -13,7 +13,7 @@ from faults.machines import Machine
 
 @contextlib.contextmanager
 def straggler(stage):
-    """One server runs a sixth of the time. Once a helper's walk has been used, this yields a victim, which may be that
+    """One server runs a sixth of the time. Once a step has waited for it, this yields a victim, which may be that
     server, and is then slowed no more."""
     slow, victim, stopping = stage.anyone(), stage.anyone(), threading.Event()
     path = f"/v1/history?from={stage.pool.step}"
@@ -24,16 +24,17 @@ def straggler(stage):
             time.sleep(0.02)
             slow.wake()
 
-    def was_helped():
+    def has_held_up_a_step():
         answer = stage.pool.request(path, stage.others([slow])[0].server)
         commits = json.loads(answer.body)["commits"][1:] if answer.status == 200 else []
-        return any((commit.get("costs") or {}).get("hedges_used") for commit in commits)
+        costs = [commit["costs"] for commit in commits if commit.get("costs")]
+        return any(each["slowest_busy_s"] > 1.5 * each["mean_busy_s"] for each in costs)
 
     stage.note("victims", names=[victim], slow=slow)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         throttling = executor.submit(throttle)
         try:
-            stage.expect(was_helped, f"a backup to walk for {slow}")
+            stage.expect(has_held_up_a_step, f"a step to wait for {slow}")
             stage.linger(0.5, 3)
             if victim is slow:
                 stopping.set()

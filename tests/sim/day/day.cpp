@@ -76,15 +76,10 @@ size_t Day::play() {
 size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
   if (span_s == 0) return 0;
   const Instant from = timeline_.now();
-  auto before = timeline_.counts();
   const uint64_t first_step = referee_.shown();
   traffic_.forget();
   timeline_.run(std::chrono::seconds(span_s));
   const size_t uncaused = timetable_.summarize(name, from, kBareStepS / mean_speed);
-  auto after = timeline_.counts();
-  const auto count = [&](const char* event) { return after[event] - before[event]; };
-  fmt::print("  hedged walks                      {} asked for, {} declined, {} delivered\n", count("help asked for"),
-             count("help declined"), count("slice walked for its owner"));
   traffic_.summarize(referee_.shown() - first_step);
   return uncaused;
 }

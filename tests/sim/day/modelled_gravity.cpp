@@ -16,14 +16,10 @@ constexpr double kShareWithoutCells = 0.6;  // Of the forces, which can be compu
 constexpr size_t kParticlesPerRequest = 8;  // That gives a server of 256 particles about 25 peers.
 constexpr uint32_t kCellBytes = 180'000;    // In one answer. It includes the usual migrants.
 constexpr uint32_t kSummaryBytes = 12'000;  // Of one server.
-constexpr double kCopyS = 35e-9;            // To copy a hot slice, and take it to the step of a hedged walk.
-constexpr uint32_t kBriefBytes = 300'000;   // With the arrivals.
-constexpr uint32_t kFollowUpBytes = 5000;   // A hedged walk has no other work to hide its second round of requests.
-constexpr uint32_t kHedgedWalkCellBytes = 400'000;  // In one answer. A hedged walk has about four peers here.
 constexpr uint32_t kPruning = 20;
 constexpr double kSummaryByteS = 10e-9;  // To encode or decode, which is an estimate.
 
-enum class Kind : uint8_t { border, request, follow_up, cells, summaries };
+enum class Kind : uint8_t { border, request, cells, summaries };
 
 Bytes encode(Kind kind, uint32_t bytes) {
   ByteWriter writer;
@@ -67,8 +63,7 @@ class ModelledPass final : public ForcePass {
       if (range + 1 < owners.size()) neighbours_.insert(owners[range + 1]);
     }
     neighbours_.erase(self);
-    if (is_hedged_walk()) neighbours_.clear();
-    spend((kDriftS + (is_hedged_walk() ? kCopyS : 0)) * count_);
+    spend(kDriftS * count_);
   }
 
   void receive_cell_message(ServerId from, Bytes bytes) override {
@@ -76,7 +71,6 @@ class ModelledPass final : public ForcePass {
     if (kind == Kind::border) ++borders_;
     if (kind == Kind::request) askers_.push_back(from);
     if (kind == Kind::cells) --awaited_;
-    message_bytes_ += modelled_bytes(bytes);
   }
 
   bool build_early() override { return false; }
@@ -88,7 +82,6 @@ class ModelledPass final : public ForcePass {
     if (stage_ >= Stage::awaiting_top) {
       for (const ServerId to : std::exchange(askers_, {})) {
         output.cell_messages.push_back({to, encode(Kind::cells, kCellBytes)});
-        message_bytes_ += kCellBytes;
       }
     }
     if (stage_ == Stage::sorting) {
@@ -99,18 +92,13 @@ class ModelledPass final : public ForcePass {
       output.more = true;
     } else if (stage_ == Stage::building && borders_ >= neighbours_.size()) {
       spend(kTreeS * count_ / 2);
-      stage_ = is_hedged_walk() ? Stage::planting : Stage::awaiting_top;
-      output.more = is_hedged_walk();
+      stage_ = Stage::awaiting_top;
     } else if (stage_ == Stage::planting) {
       for (const ServerId to : peers()) output.cell_messages.push_back({to, encode(Kind::request, 0)});
       awaited_ = peers().size();
       stage_ = Stage::walking;
       output.more = true;
     } else if (stage_ == Stage::walking) {
-      if (is_hedged_walk() && awaited_ == 0 && !std::exchange(has_followed_up_, true)) {
-        for (const ServerId to : peers()) output.cell_messages.push_back({to, encode(Kind::follow_up, 0)});
-        awaited_ = peers().size();
-      }
       output.more = !output.cell_messages.empty() || walk();
     }
     return output;
@@ -138,7 +126,7 @@ class ModelledPass final : public ForcePass {
 
   std::span<const Force> forces(size_t i) const override {
     spend(kKickS * ranges_[i].count);
-    if (i + 1 == ranges_.size() && !is_hedged_walk()) modelled_world().on_kick(self_);
+    if (i + 1 == ranges_.size()) modelled_world().on_kick(self_);
     return std::span(zeros_).first(owned_[i].particles->size());
   }
 
@@ -158,35 +146,14 @@ class ModelledPass final : public ForcePass {
     return result;
   }
 
-  Progress progress() const override {
-    Progress progress{.message_bytes = message_bytes_};
-    for (const Range& range : ranges_) progress.ranges.push_back({range.count, 1e9 * range.walked_s});
-    return progress;
-  }
-  Bytes delegate(size_t i, uint64_t) override {
-    ranges_[i].turn = ++delegations_;
-    return encode(Kind::summaries, kBriefBytes);
-  }
-  void settle(size_t i, ByteView) override { ranges_[i].turn = kNever; }
-  void recall(size_t i) override { ranges_[i].turn = 0; }
-  std::vector<Witness> witnesses(size_t) const override { return {}; }
-  Bytes answer_hedged_walk(uint64_t, ByteView request) override {
-    return encode(Kind::cells, kind_of(request) == Kind::request ? kHedgedWalkCellBytes : kFollowUpBytes);
-  }
-  // They stand in for the size of the kicks.
-  Bytes hedged_walks_costs() const override {
-    return encode(Kind::cells, static_cast<uint32_t>(kChangeBytes * count_));
-  }
+  Bytes brief(size_t) const override { throw Error("outside walks are not modelled"); }
+  Bytes answer_outside_walk(uint64_t, ByteView) override { throw Error("outside walks are not modelled"); }
 
  private:
-  static constexpr size_t kNever = SIZE_MAX;
   struct Range {
     double count = 0;
     double walked_s = 0;
-    size_t turn = 0;  // Counts delegations. Those with 0 are walked first, and then the highest.
   };
-
-  bool is_hedged_walk() const { return self_ == 0; }
 
   std::set<ServerId> peers() const {
     const Cuts& cuts = decomposition_->cuts;
@@ -205,12 +172,9 @@ class ModelledPass final : public ForcePass {
   // Returns whether there is more to do without another message.
   bool walk() {
     const double particle_s = kForcesS * (awaited_ == 0 ? 1 : kShareWithoutCells);
-    Range* next = nullptr;
-    for (Range& range : ranges_) {
-      if (range.turn == kNever || range.walked_s >= particle_s * range.count) continue;
-      if (!next || (next->turn != 0 && (range.turn == 0 || range.turn > next->turn))) next = &range;
-    }
-    if (!next) {
+    const auto next =
+        std::ranges::find_if(ranges_, [&](const Range& range) { return range.walked_s < particle_s * range.count; });
+    if (next == ranges_.end()) {
       if (awaited_ == 0) stage_ = Stage::finished;
       return false;
     }
@@ -225,9 +189,6 @@ class ModelledPass final : public ForcePass {
   std::shared_ptr<const Decomposition> decomposition_;
   std::vector<OwnedRange> owned_;
   std::vector<Range> ranges_;
-  size_t delegations_ = 0;
-  double message_bytes_ = 0;
-  bool has_followed_up_ = false;
   double count_ = 0;
   std::vector<Force> zeros_;
   std::set<ServerId> neighbours_;  // On the curve.
@@ -283,10 +244,6 @@ Gravity::~Gravity() = default;
 std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                           std::vector<OwnedRange> owned, std::vector<RangeForecast>) {
   return std::make_unique<sim::ModelledPass>(self, std::move(decomposition), std::move(owned));
-}
-
-std::unique_ptr<ForcePass> Gravity::begin_hedged_walk(const Decomposition& decomposition, OwnedRange range, ByteView) {
-  return begin(0, std::make_shared<const Decomposition>(decomposition), {range}, {});
 }
 
 class GroupSummaries::Tree {

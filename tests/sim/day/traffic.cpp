@@ -39,11 +39,8 @@ double modelled_size(Lane lane, const Packet& packet) {
   }
   const auto message = parse<pb::Message>(*packet.body);
   const pb::StepMessage& step = message.step();
-  const pb::Hedge& hedge = step.hedge();
-  return actual + modelled_bytes(hedge.request().brief()) + modelled_bytes(hedge.cell_reply().cells()) +
-         modelled_bytes(hedge.result().costs()) + weight * kWholeBytes * static_cast<double>(step.migrants().count()) +
-         modelled_bytes(step.cells()) + modelled_bytes(step.member_summary().summaries()) +
-         modelled_bytes(step.group_summary().summaries());
+  return actual + weight * kWholeBytes * static_cast<double>(step.migrants().count()) + modelled_bytes(step.cells()) +
+         modelled_bytes(step.member_summary().summaries()) + modelled_bytes(step.group_summary().summaries());
 }
 
 Traffic::Traffic(Timeline& timeline, Fabric& fabric) : timeline_(timeline), fabric_(fabric) {

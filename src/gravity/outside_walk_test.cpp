@@ -1,4 +1,4 @@
-// A hedged walk gives the forces that the owner of its range would, and the owner can do without it.
+// An outside walk gives the forces that the owner of its range would.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -17,7 +17,7 @@ class Owners {
         parts_(decomposition.owners.size()),
         expected_(parts_.size()),
         places_(parts_.size()),
-        hedged_walks_gravity_(physics) {
+        outside_walks_gravity_(physics) {
     const std::vector<Force> forces = compute_forces(physics, particles);
     for (const Cuts::Stray& stray : decomposition.cuts.strays(particles, parts_.size())) {
       parts_[stray.range].push_back(particles.get(stray.index));
@@ -54,15 +54,17 @@ class Owners {
     }
   }
 
-  std::unique_ptr<ForcePass> walk_as_hedged_walk(size_t range, const Particles& particles, ByteView brief) {
-    std::unique_ptr<ForcePass> hedged_walk =
-        hedged_walks_gravity_.begin_hedged_walk(*decomposition_, {range, &particles}, brief);
-    while (!hedged_walk->finished()) {
-      for (const auto& request : hedged_walk->advance().cell_messages) {
-        hedged_walk->receive_cell_message(request.to, passes_.at(request.to)->answer_hedged_walk(range, request.bytes));
+  std::unique_ptr<ForcePass> walk_from_outside(size_t range, const Particles& particles, ByteView brief) {
+    std::unique_ptr<ForcePass> outside_walk =
+        outside_walks_gravity_.begin_outside_walk(*decomposition_, {range, &particles}, brief);
+    ++walks_;
+    while (!outside_walk->finished()) {
+      for (const auto& request : outside_walk->advance().cell_messages) {
+        outside_walk->receive_cell_message(request.to,
+                                           passes_.at(request.to)->answer_outside_walk(walks_, request.bytes));
       }
     }
-    return hedged_walk;
+    return outside_walk;
   }
 
   ForcePass& pass(size_t range) { return *passes_.at(decomposition_->owners[range]); }
@@ -75,50 +77,41 @@ class Owners {
   std::vector<Particles> parts_;
   std::vector<std::vector<Force>> expected_;
   std::vector<size_t> places_;  // Of each range among those of its owner.
-  Gravity hedged_walks_gravity_;
+  Gravity outside_walks_gravity_;
+  uint64_t walks_ = 0;
   std::deque<Gravity> gravities_;
   std::map<ServerId, std::unique_ptr<ForcePass>> passes_;
 };
 
-// Delegates every range. A third are settled, a third are recalled, and the rest never get an answer.
+// Every range is walked from outside while its owner walks, and once more when the owners have finished.
 void expect_same_bits(const Physics& physics, const Particles& particles, size_t ranges, size_t servers,
                       uint64_t seed) {
   Owners owners(physics, particles, random_decomposition(particles, ranges, servers, seed));
-  std::vector<size_t> delegated;
-  for (size_t range = 0; range < ranges; ++range) {
-    if (owners.part(range).empty()) continue;
-    delegated.push_back(range);
-    const Bytes brief = owners.pass(range).delegate(owners.place(range), seed + range);
-    const auto hedged_walk = owners.walk_as_hedged_walk(range, owners.part(range), brief);
-    ASSERT_TRUE(same_bits(hedged_walk->forces(0), owners.expected(range))) << range;
-    EXPECT_TRUE(audit(physics, hedged_walk->audit_sample(0.1, seed)));
-    if (range % 3 < 2) owners.pass(range).settle(owners.place(range), hedged_walk->hedged_walks_costs());
-    if (range % 3 == 1) owners.pass(range).recall(owners.place(range));
+  for (const ForcePass::Stage stage : {ForcePass::Stage::walking, ForcePass::Stage::finished}) {
+    owners.advance_until(stage);
+    for (size_t range = 0; range < ranges; ++range) {
+      const Bytes brief = owners.pass(range).brief(owners.place(range));
+      ASSERT_EQ(brief.empty(), owners.part(range).empty());
+      if (brief.empty()) continue;
+      const auto walk = owners.walk_from_outside(range, owners.part(range), brief);
+      ASSERT_TRUE(same_bits(walk->forces(0), owners.expected(range))) << range;
+      EXPECT_TRUE(audit(physics, walk->audit_sample(0.1, seed)));
+    }
   }
-  owners.advance_until(ForcePass::Stage::finished);
-  for (const size_t range : delegated) {
-    ForcePass& pass = owners.pass(range);
-    if (range % 3 != 0) {
-      EXPECT_TRUE(same_bits(pass.forces(owners.place(range)), owners.expected(range))) << range;
-      continue;
-    }
-    const std::vector<Witness> witnesses = pass.witnesses(owners.place(range));
-    EXPECT_FALSE(witnesses.empty());
-    for (const Witness& witness : witnesses) {
-      ASSERT_TRUE(same_bits({&witness.force, 1}, owners.expected(range).subspan(witness.place, 1)));
-    }
-    EXPECT_TRUE(audit(physics, pass.audit_sample(0.2, seed)));
+  for (size_t range = 0; range < ranges; ++range) {
+    EXPECT_TRUE(same_bits(owners.pass(range).forces(owners.place(range)), owners.expected(range))) << range;
+    EXPECT_TRUE(audit(physics, owners.pass(range).audit_sample(0.2, seed)));
   }
 }
 
-TEST(HedgedWalk, GivesTheSameBitsForAnyCuts) {
+TEST(OutsideWalk, GivesTheSameBitsForAnyCuts) {
   expect_same_bits(menagerie_physics(), menagerie(100, 1), 30, 4, 1);
   expect_same_bits(menagerie_physics(), menagerie(9000, 2), 20, 3, 2);
   expect_same_bits(menagerie_physics(), menagerie(60'000, 3), 40, 9, 3);
   expect_same_bits(menagerie_physics(), menagerie(200'000, 4), 6, 2, 4);
 }
 
-TEST(HedgedWalk, GivesTheSameBitsInEveryPhysicsVersionAndWherePullsCancel) {
+TEST(OutsideWalk, GivesTheSameBitsInEveryPhysicsVersionAndWherePullsCancel) {
   const Particles particles = World(8).shell(15'000, 1, 2000).halo(500, 1e-6, 50).particles;
   for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version) {
     SCOPED_TRACE(version);
@@ -129,29 +122,14 @@ TEST(HedgedWalk, GivesTheSameBitsInEveryPhysicsVersionAndWherePullsCancel) {
   }
 }
 
-TEST(HedgedWalk, SparesTheOwnerItsRangeAndLeavesItsCostsTrue) {
-  const Particles particles = World(5).halo(150'000, 1, 300).particles;
-  const Decomposition whole{Cuts({Key{}}), {1}};
-  Owners alone(plain_physics(), particles, whole), helped(plain_physics(), particles, whole);
-  helped.pass(0).settle(
-      0, helped.walk_as_hedged_walk(0, helped.part(0), helped.pass(0).delegate(0, 7))->hedged_walks_costs());
-  for (Owners* owners : {&alone, &helped}) owners->advance_until(ForcePass::Stage::finished);
-  EXPECT_LT(helped.pass(0).cost_so_far(), alone.pass(0).cost_so_far() / 20);
-  EXPECT_DOUBLE_EQ(helped.pass(0).profile(0, 1)[0].cost, alone.pass(0).profile(0, 1)[0].cost);
-
-  helped.pass(0).recall(0);
-  helped.advance_until(ForcePass::Stage::finished);
-  EXPECT_TRUE(same_bits(helped.pass(0).forces(0), helped.expected(0)));
-}
-
-TEST(HedgedWalk, RefusesToWalkOtherParticlesThanTheOwners) {
+TEST(OutsideWalk, RefusesToWalkOtherParticlesThanTheOwners) {
   const Particles particles = World(6).halo(20'000, 1, 300).particles;
   Owners owners(plain_physics(), particles, {Cuts({Key{}}), {1}});
-  const Bytes brief = owners.pass(0).delegate(0, 1);
+  const Bytes brief = owners.pass(0).brief(0);
   Particles heavier = owners.part(0);
   heavier.mass[0] *= 2;
-  EXPECT_THROW(owners.walk_as_hedged_walk(0, heavier, brief), DataError);
-  EXPECT_THROW(owners.walk_as_hedged_walk(0, owners.part(0), brief.substr(0, brief.size() / 2)), DataError);
+  EXPECT_THROW(owners.walk_from_outside(0, heavier, brief), DataError);
+  EXPECT_THROW(owners.walk_from_outside(0, owners.part(0), brief.substr(0, brief.size() / 2)), DataError);
 }
 
 }  // namespace
