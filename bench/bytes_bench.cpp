@@ -1,5 +1,5 @@
 // Who sends how much in a step, if the curve is cut by the cost of gravity plus some weight for each particle. It also
-// counts the bytes and the rounds of requests of a hedged walk. No figure depends on the machine.
+// counts the bytes and the rounds of requests of an outside walk. No figure depends on the machine.
 //
 //   ninja -C build bytes_bench && build/bin/bytes_bench --ic merger:n=40e6 --servers 40
 #include <algorithm>
@@ -57,36 +57,35 @@ void print_spread(const SimulatedPass& pass) {
              most_over_mean(counts), most_over_mean(work), most_over_mean(cells), most_over_mean(bytes));
 }
 
-// One slice of each server. `recall` lets a finished pass delegate.
-void print_hedged_walks(const Physics& physics, const Decomposition& decomposition, const SimulatedPass& pass) {
+// One slice of each server.
+void print_outside_walks(const Physics& physics, const Decomposition& decomposition, const SimulatedPass& pass) {
   Gravity gravity(physics);
   double rounds = 0, brief_bytes = 0, owners_bytes = 0, others_bytes = 0;
   for (ServerId owner = 1; owner <= pass.servers().size(); ++owner) {
     const SimulatedPass::Server& server = pass.servers()[owner - 1];
     const size_t i = owner % server.ranges.size();
-    server.pass->recall(i);
-    const Bytes brief = server.pass->delegate(i, owner);
+    const Bytes brief = server.pass->brief(i);
     brief_bytes += static_cast<double>(brief.size());
-    const auto hedged_walk =
-        gravity.begin_hedged_walk(decomposition, {server.ranges[i], &pass.part(server.ranges[i])}, brief);
-    for (std::vector<ForcePass::CellMessage> requests; !hedged_walk->finished();) {
-      const ForcePass::Output output = hedged_walk->advance();
+    const auto outside_walk =
+        gravity.begin_outside_walk(decomposition, {server.ranges[i], &pass.part(server.ranges[i])}, brief);
+    for (std::vector<ForcePass::CellMessage> requests; !outside_walk->finished();) {
+      const ForcePass::Output output = outside_walk->advance();
       requests.insert(requests.end(), output.cell_messages.begin(), output.cell_messages.end());
-      if (output.more || hedged_walk->finished()) continue;
+      if (output.more || outside_walk->finished()) continue;
       rounds += 1;
       for (const auto& [to, request] : std::exchange(requests, {})) {
-        Bytes reply = pass.servers()[to - 1].pass->answer_hedged_walk(owner, request);
+        Bytes reply = pass.servers()[to - 1].pass->answer_outside_walk(owner, request);
         (to == owner ? owners_bytes : others_bytes) += static_cast<double>(reply.size());
-        hedged_walk->receive_cell_message(to, std::move(reply));
+        outside_walk->receive_cell_message(to, std::move(reply));
       }
     }
   }
-  const auto hedged_walks = static_cast<double>(pass.servers().size());
+  const auto outside_walks = static_cast<double>(pass.servers().size());
   fmt::print(
-      "A hedged walk: {:.2f} rounds; {:.0f} kB in its brief, {:.0f} kB of cells from its owner, {:.0f} kB from "
+      "An outside walk: {:.2f} rounds; {:.0f} kB in its brief, {:.0f} kB of cells from its owner, {:.0f} kB from "
       "others\n",
-      rounds / hedged_walks, brief_bytes / hedged_walks / 1e3, owners_bytes / hedged_walks / 1e3,
-      others_bytes / hedged_walks / 1e3);
+      rounds / outside_walks, brief_bytes / outside_walks / 1e3, owners_bytes / outside_walks / 1e3,
+      others_bytes / outside_walks / 1e3);
 }
 
 }  // namespace
@@ -111,6 +110,6 @@ int main(int argc, char** argv) {
     pass.run({});
     fmt::print("With a weight of {}, ", weight);
     print_spread(pass);
-    if (weight == weights.front()) print_hedged_walks(initial.physics, decomposition, pass);
+    if (weight == weights.front()) print_outside_walks(initial.physics, decomposition, pass);
   }
 }

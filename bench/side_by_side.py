@@ -25,7 +25,7 @@ from typing import Any
 
 CORES = sorted(os.sched_getaffinity(0))
 RETENTION_S = 45
-COSTS = "mean_busy_s", "slowest_busy_s", "mean_cpu_s", "hedges_asked", "hedges_used", "migrants", "most_particles"
+COSTS = "mean_busy_s", "slowest_busy_s", "mean_cpu_s", "migrants", "most_particles"
 
 
 def wait_until(condition: Callable[[], object]) -> None:

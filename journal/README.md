@@ -75,7 +75,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Building before the migrants](building-before-the-migrants.md): trees are built, and cells exchanged, while the slowest server is awaited.
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
-- [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
+- [Hedged walks](hedged-walks.md): backups walked the slices of a late owner, which gained nothing and was deleted.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.

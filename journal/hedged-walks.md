@@ -1,9 +1,15 @@
 # Hedged walks
 
+**They were deleted in release 0.8.** 10af23ea is the last commit that has them, and release 0.7 (a412eb5d) has the same. Three trials on 80 machines changed a step by −0.02 ± 0.05 s, −0.03 ± 0.04 s and 0.00 ± 0.06 s,
+for about 1,200 lines, and they gave a member one more way to inject false kicks. No bit and no stored format changed with the deletion.
+
+Two parts stay, because a takeover within an epoch would need them: the hot slices, and the *outside walk* of `gravity/force_pass.h`, with which one server computes another's range from the trees that all others have kept.
+It still needs a brief from the range's owner, and it refuses a range that needs direct sums. A takeover must lift both limits, since its owner is gone.
+
 **The problem.** Every server waits for the slowest in every step. On the working day of 80 one-core machines, that cost 1.71 ideal steps of 7.2 ([the parts of the day](parts-of-the-day.md)).
 The slowest server was the same as in the step before only one time in seven, so no balancer can remove this loss.
 
-**What we built** is in [the guide](../docs/internals/step.md#hedged-walks). It rests on [hot slices](hot-slices.md). A *guest*, in this entry, is the helper's copy of a slice, and not a lent server. A prototype had made steps 27 to 30% shorter on six local servers, of which one ran at 0.4 of its speed.
+**What we built** is in `docs/internals/step.md` of that commit. It rests on [hot slices](hot-slices.md). A *guest*, in this entry, is the helper's copy of a slice, and not a lent server. A prototype had made steps 27 to 30% shorter on six local servers, of which one ran at 0.4 of its speed.
 
 ## Choices
 

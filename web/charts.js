@@ -9,7 +9,7 @@ const PHASE_WINDOW = 10;
 // Work is warm and waiting is cool. A phase that is not listed here is shown under its own name.
 const PHASES = {
   forces: ['forces', '#ffb566'], tree: ['tree', '#f58b5c'], drift: ['drift', '#ffe1a8'], kick: ['kick', '#e56b7f'],
-  migrate: ['migration', '#c9a27a'], audit: ['audit', '#b5838d'], hedge: ['hedged walks', '#9ccf7a'],
+  migrate: ['migration', '#c9a27a'], audit: ['audit', '#b5838d'],
   wait_remote_mass: ['wait: far mass', '#4f8ff0'], wait_top: ['wait: tree top', '#8fc1ff'],
   wait_migrants: ['wait: migrants', '#8478e8'], wait_plan: ['wait: leader', '#4fb8c9'],
 };

@@ -44,13 +44,6 @@ void raise_speeds(Speeds& speeds, const Particles& particles, size_t begin, size
   }
 }
 
-// It covers the words too, since the reader may have other predictions than the writer.
-Bytes checksum_bytes(ByteView code, ByteView words) {
-  ByteWriter out;
-  out.put<uint64_t>(3 * checksum(code) + checksum(words));
-  return out.take();
-}
-
 uint64_t checksum_of(const std::vector<uint32_t>& holes) {
   return checksum({reinterpret_cast<const char*>(holes.data()), holes.size() * sizeof(uint32_t)});
 }
@@ -253,68 +246,11 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   });
 
   const uint64_t sum_of_kicks = checksum(undo.kicks);
-  if (record != Record::nothing && motion.kick_bytes() == kCodedKickBytes) {
+  if (record == Record::change && motion.kick_bytes() == kCodedKickBytes) {
     encode_kicks(undo.kicks, predict_kicks(last_kicks(), undo.holes, particles_.size()), change);
-  } else if (record != Record::nothing) {
+  } else if (record == Record::change) {
     change += undo.kicks;
   }
-  if (record == Record::kicks) change += checksum_bytes(change, undo.kicks);
-  finished.change = share(std::move(change));
-  end_step(finished.tally, sum_of_kicks);
-  return finished;
-}
-
-Bytes SliceStepper::packed_arrivals() const {
-  DW_CHECK(unfinished_);
-  return pack(particles_, unfinished_->stayed, particles_.size());
-}
-
-SliceStepper::GivenKicks SliceStepper::read_kicks(Bytes recorded) const {
-  DW_CHECK(unfinished_);
-  if (recorded.size() < sizeof(uint64_t)) throw DataError("kicks came without their checksum");
-  const Bytes claimed = recorded.substr(recorded.size() - sizeof(uint64_t));
-  recorded.resize(recorded.size() - claimed.size());
-  const size_t kick_bytes = Motion(physics_).kick_bytes();
-  GivenKicks kicks{.code = std::move(recorded)};
-  if (kick_bytes == kCodedKickBytes) {
-    kicks.words = predict_kicks(last_kicks(), unfinished_->holes, particles_.size());
-    decode_kicks(kicks.code, kicks.words);
-  } else {
-    kicks.words = kicks.code;
-  }
-  if (kicks.words.size() != particles_.size() * kick_bytes || checksum_bytes(kicks.code, kicks.words) != claimed) {
-    throw DataError("kicks do not match their checksum");
-  }
-  return kicks;
-}
-
-bool SliceStepper::agrees(const GivenKicks& kicks, std::span<const Witness> witnesses) const {
-  const Motion motion(physics_);
-  std::vector<Force> forces;
-  for (const Witness& witness : witnesses) forces.push_back(witness.force);
-  Bytes own(forces.size() * motion.kick_bytes(), 0);
-  if (motion.round_kicks(forces, 0, forces.size(), own)) return false;
-  const size_t word_bytes = motion.kick_bytes() / 3;
-  Bytes given;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    for (const Witness& witness : witnesses) {
-      given.append(kicks.words, (axis * particles_.size() + witness.place) * word_bytes, word_bytes);
-    }
-  }
-  return given == own;
-}
-
-SliceStepper::Finished SliceStepper::finish_with(GivenKicks kicks) {
-  const Motion motion(physics_);
-  DW_CHECK(unfinished_ && kicks.words.size() == particles_.size() * motion.kick_bytes());
-  Undo& step = *unfinished_;
-  Bytes change = encode_migration(step) + kicks.code;
-  step.kicks = std::move(kicks.words);
-  const uint64_t sum_of_kicks = checksum(step.kicks);
-  Finished finished = kick_and_drift([&](size_t begin, size_t end) {
-    require_on_grid(motion.kick(particles_, begin, end, step.kicks, Direction::forward), particles_, kTooFast);
-    return Diagnostics();
-  });
   finished.change = share(std::move(change));
   end_step(finished.tally, sum_of_kicks);
   return finished;

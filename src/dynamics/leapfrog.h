@@ -71,28 +71,11 @@ class SliceStepper {
     GridBox box;
     Diagnostics diagnostics;
   };
-  enum class Record {
-    change,
-    kicks,  // In place of the change, for `read_kicks` on another holder of the slice.
-    nothing,
-  };
+  enum class Record { change, nothing };
   // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use. `doubtful` is from
   // ForcePass::doubtful_forces, and affects only the diagnostics.
   Finished finish(std::span<const Force> forces, Record record = Record::change,
                   std::span<const uint32_t> doubtful = {});
-
-  // Another holder of the slice can compute a step's kicks, once it has departed and has these arrivals.
-  Bytes packed_arrivals() const;
-  struct GivenKicks {
-    Bytes words;
-    Bytes code;  // As in a change.
-  };
-  // Takes what that holder has recorded. Throws DataError.
-  GivenKicks read_kicks(Bytes recorded) const;
-  // Whether these forces give the same kicks.
-  bool agrees(const GivenKicks& kicks, std::span<const Witness> witnesses) const;
-  // Has the effect of `finish`, and its result apart from the diagnostics.
-  Finished finish_with(GivenKicks kicks);
 
   // Between steps: the keys that about `share` of the particles will have after the next `depart`. They are picked by
   // ID, so they are the same ones in every step and on any server.

@@ -139,12 +139,12 @@ std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const D
                                      std::move(forecasts), memory_->workspace);
 }
 
-std::unique_ptr<ForcePass> Gravity::begin_hedged_walk(const Decomposition& decomposition, OwnedRange range,
-                                                      ByteView brief) {
-  const auto with_hedged_walk = std::make_shared<Decomposition>(decomposition);
-  with_hedged_walk->owners.at(range.range) = fmm::kHedgedWalk;
-  if (memory_->hooks) memory_->hooks->on_begin(*with_hedged_walk, {&range, 1});
-  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(fmm::kHedgedWalk, with_hedged_walk, {range}),
+std::unique_ptr<ForcePass> Gravity::begin_outside_walk(const Decomposition& decomposition, OwnedRange range,
+                                                       ByteView brief) {
+  const auto with_outside_walk = std::make_shared<Decomposition>(decomposition);
+  with_outside_walk->owners.at(range.range) = fmm::kOutsideWalk;
+  if (memory_->hooks) memory_->hooks->on_begin(*with_outside_walk, {&range, 1});
+  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(fmm::kOutsideWalk, with_outside_walk, {range}),
                                      fmm::Brief::decode(brief), memory_->workspace);
 }
 

@@ -147,34 +147,14 @@ class ForcePass {
   // `share` of it on average, for `audit` on another server. Empty when the draw picks nothing.
   virtual Bytes audit_sample(double share, uint64_t seed) const = 0;
 
-  // ---- A *hedged walk* is a pass on another server over one of this server's ranges. ----
+  // ---- An *outside walk* is a pass on another server over one of this server's ranges. No step uses one yet: it is
+  // how a backup can compute one slice while all others keep their trees (journal/hedged-walks.md). ----
 
-  struct RangeProgress {
-    double count = 0;
-    double cost = 0;
-  };
-  struct Progress {
-    std::vector<RangeProgress> ranges;  // Empty until the walk begins, and on a server without particles.
-    double message_bytes = 0;           // Sent and received in the walk.
-  };
-  // What has been done here so far.
-  virtual Progress progress() const = 0;
-
-  // While walking: leaves the i-th OwnedRange for last, and returns the brief for `Gravity::begin_hedged_walk`. That is
-  // empty if the range has no particles, or is delegated already. `seed` chooses the witnesses.
-  virtual Bytes delegate(size_t i, uint64_t seed) = 0;
-  // While walking: the hedged walk has finished, with these `hedged_walks_costs`. The range's `forces` here will mean
-  // nothing.
-  virtual void settle(size_t i, ByteView costs) = 0;
-  // Undoes both. A pass that has finished in its last `advance` walks on.
-  virtual void recall(size_t i) = 0;
-  // Once finished, for a settled range: some forces that were computed here all the same.
-  virtual std::vector<Witness> witnesses(size_t i) const = 0;
-  // While walking and afterwards: answers a cell message from a hedged walk of any server. Each hedged walk has its own
-  // number.
-  virtual Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) = 0;
-  // Of a hedged walk that has finished.
-  virtual Bytes hedged_walks_costs() const = 0;
+  // While walking and afterwards: the brief for `Gravity::begin_outside_walk` over the i-th OwnedRange. It is empty if
+  // the range has no particles.
+  virtual Bytes brief(size_t i) const = 0;
+  // While walking and afterwards: answers a cell message from an outside walk of any server. Each has its own number.
+  virtual Bytes answer_outside_walk(uint64_t outside_walk, ByteView request) = 0;
 };
 
 // Takes a pass to its end on a server that owns the whole curve, with `count` particles.
@@ -196,9 +176,9 @@ class Gravity {
   // if it is finished. It can go on answering cell messages.
   std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                    std::vector<OwnedRange> owned, std::vector<RangeForecast> forecasts);
-  // A pass over a range that its owner has delegated, which gives the forces that the owner would get. It needs no
-  // borders and no `receive_top`, and its cell messages are for `ForcePass::answer_hedged_walk`. Throws DataError.
-  std::unique_ptr<ForcePass> begin_hedged_walk(const Decomposition& decomposition, OwnedRange range, ByteView brief);
+  // A pass over another server's range, which gives the forces that its owner gets. It needs no borders and no
+  // `receive_top`, and its cell messages are for `ForcePass::answer_outside_walk`. Throws DataError.
+  std::unique_ptr<ForcePass> begin_outside_walk(const Decomposition& decomposition, OwnedRange range, ByteView brief);
 
  private:
   struct Memory;

@@ -18,8 +18,8 @@ constexpr size_t kParticlesWalkedInTurn = 45'000;
 constexpr size_t kBytesCodedInTurn = 500'000;
 constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
-// A hedged walk has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
-constexpr float kToleranceOfAHedgedWalk = 0.4F;
+// An outside walk has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
+constexpr float kToleranceOfAnOutsideWalk = 0.4F;
 constexpr size_t kBytesOfBriefReplies = 100'000;
 // A server answers a round of direct sums in one turn, of about 30 ms. Where no mail can come, turns may be long.
 constexpr size_t kPairsSummedInTurn = 20'000'000;
@@ -217,13 +217,12 @@ ForcePass::Output Pass::plant_top_tree() {
   }
   top_ = std::make_shared<TopTree>(branch_nodes);
   if (top_->count() != count_) throw DataError("the tree holds {} particles in place of {}", top_->count(), count_);
-  remote_->foresee(top_, own_branch_nodes, brief_ ? kToleranceOfAHedgedWalk : 1);
+  remote_->foresee(top_, own_branch_nodes, brief_ ? kToleranceOfAnOutsideWalk : 1);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
   work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_);
   if (wanted_) work_queue_->set_aside(buckets_without(*wanted_));
-  delegations_.emplace(domain_, *buckets_, *top_, *work_queue_);
   if (workspace_.hooks != nullptr) workspace_.hooks->on_top_tree(*top_);
   stage_ = Stage::walking;
 
@@ -246,16 +245,12 @@ std::vector<uint32_t> Pass::buckets_without(std::span<const Key> keys) const {
 ForcePass::Output Pass::walk() {
   Output output;
   if (!cell_messages_.empty()) {
-    const std::vector<RemoteCells::Received> messages = take_urgent(cell_messages_);
-    message_bytes_ += bytes_of(messages);
-    remote_->receive(messages, output.cell_messages);
+    remote_->receive(take_urgent(cell_messages_), output.cell_messages);
     work_queue_->wake();
   }
   const bool a_peer_is_waiting = !output.cell_messages.empty();
   if (!a_peer_is_waiting) work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);
   remote_->send_requests(output.cell_messages);
-  for (const CellMessage& sent : output.cell_messages) message_bytes_ += sent.bytes.size();
-  delegations_->race_last_hedged_walk();
   output.more = work_queue_->has_work() || (!cell_messages_.empty() && !work_queue_->finished());
   if (work_queue_->finished()) work_queue_->unsettled().empty() ? finish() : sum_directly(output);
   return output;
@@ -331,7 +326,7 @@ std::vector<uint32_t> Pass::doubtful_forces(size_t i) const {
 
 std::vector<Piece> Pass::profile(size_t i, size_t pieces) const {
   DW_CHECK(finished());
-  return profile_range(domain_, *buckets_, delegations_ ? delegations_->bucket_costs() : std::vector<double>(), i,
+  return profile_range(domain_, *buckets_, work_queue_ ? work_queue_->bucket_costs() : std::span<const double>(), i,
                        pieces);
 }
 
@@ -365,36 +360,15 @@ Bytes Pass::audit_sample(double share, uint64_t seed) const {
              : make_audit_sample(rules_, *top_, branch_nodes, forces_, walked_forces_, remote_->misfits());
 }
 
-ForcePass::Progress Pass::progress() const {
-  return delegations_ ? Progress{delegations_->progress(), static_cast<double>(message_bytes_)} : Progress();
+Bytes Pass::brief(size_t i) const {
+  DW_CHECK(stage_ == Stage::walking || finished());
+  if (domain_.ranges().at(i).particles->empty()) return {};
+  return Brief::of_range(domain_, i, *buckets_, *top_, work_queue_->own_branch_nodes()).encode();
 }
 
-Bytes Pass::delegate(size_t i, uint64_t seed) {
-  DW_CHECK(stage_ == Stage::walking);
-  return delegations_->delegate(i, seed);
-}
-
-void Pass::settle(size_t i, ByteView costs) {
-  DW_CHECK(stage_ == Stage::walking);
-  delegations_->settle(i, costs);
-}
-
-void Pass::recall(size_t i) {
-  DW_CHECK(delegations_);
-  delegations_->recall(i);
-  stage_ = Stage::walking;
-}
-
-std::vector<Witness> Pass::witnesses(size_t i) const {
-  const std::span<const Force> own = forces(i);
-  std::vector<Witness> witnesses;
-  for (const uint32_t place : delegations_->witnesses(i)) witnesses.push_back({place, own[place]});
-  return witnesses;
-}
-
-Bytes Pass::answer_hedged_walk(uint64_t hedged_walk, ByteView request) {
-  if (!remote_) throw DataError("a hedged walk has asked a server that has no tree");
-  return remote_->answer_hedged_walk(hedged_walk, request);
+Bytes Pass::answer_outside_walk(uint64_t outside_walk, ByteView request) {
+  if (!remote_) throw DataError("an outside walk has asked a server that has no tree");
+  return remote_->answer_outside_walk(outside_walk, request);
 }
 
 }  // namespace driftwell::fmm

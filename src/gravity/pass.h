@@ -8,7 +8,7 @@
 
 #include <optional>
 
-#include "gravity/delegation.h"
+#include "gravity/brief.h"
 #include "gravity/direct_sums.h"
 #include "gravity/exchange/buckets.h"
 #include "gravity/work_queue.h"
@@ -18,7 +18,7 @@ namespace driftwell::fmm {
 class Pass : public ForcePass {
  public:
   Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace);
-  // A hedged walk.
+  // An outside walk.
   Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace);
 
   // Before the first `advance`: only the buckets with these keys, which rise, are to get their forces.
@@ -41,13 +41,8 @@ class Pass : public ForcePass {
   bool is_spoiled() const override { return remote_ && !remote_->misfits().empty(); }
   Bytes audit_sample(double share, uint64_t seed) const override;
 
-  Progress progress() const override;
-  Bytes delegate(size_t i, uint64_t seed) override;
-  void settle(size_t i, ByteView costs) override;
-  void recall(size_t i) override;
-  std::vector<Witness> witnesses(size_t i) const override;
-  Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) override;
-  Bytes hedged_walks_costs() const override { return encode_costs(work_queue_->bucket_costs()); }
+  Bytes brief(size_t i) const override;
+  Bytes answer_outside_walk(uint64_t outside_walk, ByteView request) override;
 
  private:
   Output sort();
@@ -70,14 +65,13 @@ class Pass : public ForcePass {
   const Workspace::Lease lease_;
 
   Stage stage_ = Stage::sorting;
-  std::optional<Brief> brief_;  // Of a hedged walk.
+  std::optional<Brief> brief_;  // Of an outside walk.
   std::optional<std::vector<Key>> wanted_;
   std::vector<Bytes> foreign_summaries_;
   uint64_t count_ = 0;  // Of all servers' particles.
   std::vector<RemoteCells::Received> borders_;
   std::vector<RemoteCells::Received> cell_messages_;
   std::vector<RemoteCells::Received> sum_messages_;
-  size_t message_bytes_ = 0;
   bool has_asked_early_ = false;
 
   std::optional<Buckets> buckets_;
@@ -88,7 +82,6 @@ class Pass : public ForcePass {
   std::shared_ptr<const TopTree> top_;
   std::optional<RemoteCells> remote_;
   std::optional<WorkQueue> work_queue_;
-  std::optional<Delegations> delegations_;
 
   std::optional<DirectSums> direct_sums_;  // Once they are needed.
   std::vector<Witness> walked_forces_;     // By slot: those that direct sums replace, in the order of their rounds.

@@ -11,8 +11,8 @@
 
 namespace driftwell::fmm {
 
-// In the decomposition of a hedged walk's pass, this owns the hedged walk's range. No server has this ID.
-constexpr ServerId kHedgedWalk = 0;
+// In the decomposition of an outside walk's pass, this owns the outside walk's range. No server has this ID.
+constexpr ServerId kOutsideWalk = 0;
 
 // Each pass calls these in this order. A server without particles leaves out the two in the middle.
 class PassHooks {

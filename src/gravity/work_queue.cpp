@@ -39,25 +39,13 @@ void WorkQueue::add(Job job) {
   const uint32_t branch_node = top_.node_of(*job.target)->first_branch_node;
   const uint32_t bucket =
       std::lower_bound(own_branch_nodes_.begin(), own_branch_nodes_.end(), branch_node) - own_branch_nodes_.begin();
-  (is_aside_[bucket] ? aside_ : ready_).push_back({std::move(job), bucket});
+  if (!is_aside_[bucket]) ready_.push_back({std::move(job), bucket});
 }
 
 void WorkQueue::set_aside(std::span<const uint32_t> buckets) {
+  DW_CHECK(in_order_ == 0 && stalled_.empty());
   for (const uint32_t bucket : buckets) is_aside_[bucket] = true;
-  const auto stays = [&](const Task& task) { return task.job.target->is_upper || !is_aside_[task.bucket]; };
-  in_order_ = std::ranges::count_if(std::span(ready_).first(in_order_), stays);
-  for (std::vector<Task>* tasks : {&ready_, &stalled_}) {
-    for (Task& task : std::exchange(*tasks, {})) (stays(task) ? *tasks : aside_).push_back(std::move(task));
-  }
-}
-
-void WorkQueue::take_up(std::span<const uint32_t> buckets) {
-  for (const uint32_t bucket : buckets) is_aside_[bucket] = false;
-  for (Task& task : std::exchange(aside_, {})) {
-    std::vector<Task>& tasks = is_aside_[task.bucket] ? aside_ : stalled_;
-    tasks.push_back(std::move(task));
-  }
-  wake();
+  std::erase_if(ready_, [&](const Task& task) { return is_aside_[task.bucket]; });
 }
 
 std::vector<uint32_t> WorkQueue::walked_branch_nodes() const {

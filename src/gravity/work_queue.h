@@ -22,9 +22,8 @@ class WorkQueue {
   void work(size_t particles, RemoteCells& remote);
   // Looks for stalled jobs whose cells have come.
   void wake();
-  // The jobs of buckets that are set aside do not run, and the queue finishes without them.
+  // Before the first `work`: the jobs of these buckets do not run, and the queue finishes without them.
   void set_aside(std::span<const uint32_t> buckets);
-  void take_up(std::span<const uint32_t> buckets);
 
   bool has_work() const { return !upper_.empty() || !ready_.empty(); }
   bool finished() const { return !has_work() && stalled_.empty(); }
@@ -60,7 +59,6 @@ class WorkQueue {
   std::vector<Task> ready_;  // The last goes first.
   size_t in_order_ = 0;      // How many of those have been sorted.
   std::vector<Task> stalled_;
-  std::vector<Task> aside_;
   std::vector<bool> is_aside_;  // These three are for each bucket.
   std::vector<bool> goes_first_;
   std::vector<double> costs_;

@@ -68,7 +68,6 @@ void HotSlices::add(const SliceRecord& record) {
   }
   bytes_ += record.payload->size();
   arrived_.push_back(record);
-  last_added_[record.info.slice] = record.info.version;
 }
 
 uint64_t HotSlices::bytes() const {
@@ -79,13 +78,6 @@ uint64_t HotSlices::bytes() const {
 bool HotSlices::is_hot(SliceId slice) const {
   const std::lock_guard lock(mutex_);
   return hot_.contains(slice);
-}
-
-bool HotSlices::has_come(SliceId slice, const Version& version) const {
-  if (store_.holds(slice, version)) return true;
-  const std::lock_guard lock(mutex_);
-  const auto last = last_added_.find(slice);
-  return last != last_added_.end() && last->second == version;
 }
 
 // Files the records that have arrived, counts the bytes anew, and drops what does not fit.
@@ -105,7 +97,6 @@ void HotSlices::settle() {
     has_dropped_particles |= dropped.state.has_value();
     was_short_ = true;
   }
-  std::erase_if(last_added_, [&](const auto& each) { return !entries_.contains(each.first); });
   hot_.clear();
   const auto is_base = [](const auto& each) { return !each.second.parent; };
   for (const auto& [slice, entry] : entries_) {
@@ -199,8 +190,7 @@ std::optional<SliceState> HotSlices::get(const Physics& physics, SliceId slice, 
   settle();
   Entry& entry = entries_[slice];
   const std::optional<std::vector<SliceRecord>> route = entry.route_to(version);
-  std::vector<SliceInfo> held = store_.slices(version);
-  if (use == Use::hedged_walk && route && !route->empty()) held.push_back(route->back().info);
+  const std::vector<SliceInfo> held = store_.slices(version);
   const auto info = std::ranges::find(held, slice, &SliceInfo::slice);
   if (info == held.end() || !route) return std::nullopt;
 

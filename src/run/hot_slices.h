@@ -26,8 +26,6 @@ class HotSlices {
   uint64_t bytes() const;
   // Any thread. Whether the slice was in memory a moment ago.
   bool is_hot(SliceId slice) const;
-  // Any thread. Whether the record of that version has come to this server, even if it is not stored yet.
-  bool has_come(SliceId slice, const Version& version) const;
 
   // Drops slices until the rest fit. At first there is no room. The account may allow less.
   void set_room(uint64_t bytes);
@@ -51,8 +49,7 @@ class HotSlices {
 
   enum class Use {
     take,
-    copy,         // The hot slice stays at its committed step.
-    hedged_walk,  // The same, but the store need not hold the version yet, since nothing will be stored on top of it.
+    copy,  // The hot slice stays at its committed step.
   };
   // The slice in that version, which may be later than the committed one. Nothing if it must come from the disk.
   std::optional<SliceState> get(const Physics& physics, SliceId slice, const Version& version, Use use);
@@ -79,7 +76,6 @@ class HotSlices {
   mutable std::mutex mutex_;  // Guards all below. It is never held while particles are computed.
   std::vector<SliceRecord> arrived_;
   std::set<SliceId> hot_;  // Those that had particles or a base at the last `settle`.
-  std::map<SliceId, Version> last_added_;
   uint64_t room_ = 0;
   uint64_t bytes_ = 0;      // Of `arrived_`, and of `entries_` at the last `settle`.
   bool was_short_ = false;  // Something has been dropped for lack of room since the last `warm`.

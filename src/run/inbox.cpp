@@ -11,27 +11,7 @@ pb::StepMessage Round::message() const {
   return message;
 }
 
-void HedgeInbox::add(Letter letter) {
-  switch (letter.message.kind_case()) {
-    case pb::Hedge::kOffer:
-      return offers.push_back(std::move(letter));
-    case pb::Hedge::kResult:
-      return results.push_back(std::move(letter));
-    case pb::Hedge::kRequest:
-    case pb::Hedge::kWalkEnded:
-      return requests.push_back(std::move(letter));
-    case pb::Hedge::kCellRequest:
-      return cell_requests.push_back(std::move(letter));
-    case pb::Hedge::kCellReply:
-      return cell_replies.push_back(std::move(letter));
-    case pb::Hedge::kPing:
-    case pb::Hedge::kEcho:
-    case pb::Hedge::KIND_NOT_SET:
-      return;
-  }
-}
-
-void RoundInbox::add(ServerId from, pb::StepMessage message, Instant now) {
+void RoundInbox::add(ServerId from, pb::StepMessage message) {
   switch (message.kind_case()) {
     case pb::StepMessage::kMigrants:
       migrants.try_emplace(from, std::move(*message.mutable_migrants()));
@@ -53,9 +33,6 @@ void RoundInbox::add(ServerId from, pb::StepMessage message, Instant now) {
       break;
     case pb::StepMessage::kForecast:
       if (!forecast) forecast = std::move(*message.mutable_forecast());
-      break;
-    case pb::StepMessage::kHedge:
-      hedge.add({from, std::move(*message.mutable_hedge()), now});
       break;
     case pb::StepMessage::kTargets:
     case pb::StepMessage::kReadyForRecords:

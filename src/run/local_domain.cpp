@@ -58,7 +58,6 @@ Particles generate_blocks(const Model& model, const Grid& grid, const std::vecto
 }  // namespace
 
 void LocalDomain::clear() {
-  free_hedged_walks_memory();
   pass_.reset();
   slices_.clear();
   prepared_.clear();
@@ -69,7 +68,6 @@ void LocalDomain::clear() {
 void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
   finished_pass_.reset();
-  hedged_walk_.reset();
   takeovers_ = {};
   prepared_.clear();
   staying_.clear();
@@ -78,7 +76,6 @@ void LocalDomain::adopt_run(const pb::Run& run) {
     slices_.clear();
     hot_.clear();
     most_owned_ = 0;
-    free_hedged_walks_memory();
     targets_.clear();
     physics_ = physics;
     gravity_ = std::make_unique<Gravity>(physics_, &has_mail_);
@@ -178,7 +175,7 @@ uint64_t LocalDomain::owned_count() const {
   return count;
 }
 
-// Hedged walks, hot slices and queries make way for the owned particles. The arrivals are not yet in `slices_`.
+// Hot slices and queries make way for the owned particles. The arrivals are not yet in `slices_`.
 void LocalDomain::fit_hot_slices(uint64_t arrivals) {
   const uint64_t owned = owned_count() + arrivals;
   const bool grows =
@@ -188,17 +185,11 @@ void LocalDomain::fit_hot_slices(uint64_t arrivals) {
     return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
                                  arriving * balance::kMemoryBytesArrived);
   };
-  used_bytes_ = bytes_with(static_cast<double>(arrivals));
-  owned_bytes_ = std::max(used_bytes_, bytes_with(kShareOfArrivalsReserved * static_cast<double>(owned)));
-  if (memory_bytes_ != 0 && owned_bytes_ + hedged_walks_bytes_ > memory_bytes_) free_hedged_walks_memory();
-  leave_the_rest_to_hot_slices();
+  const uint64_t used = bytes_with(static_cast<double>(arrivals));
+  const uint64_t reserved = std::max(used, bytes_with(kShareOfArrivalsReserved * static_cast<double>(owned)));
+  claim_.set(used);
+  hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, reserved));
   if (grows) claim_.await_room();
-}
-
-void LocalDomain::leave_the_rest_to_hot_slices() {
-  claim_.set(used_bytes_ + hedged_walks_bytes_);
-  const uint64_t needed = owned_bytes_ + hedged_walks_bytes_;
-  hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
 }
 
 void LocalDomain::stand_by(const Assignment& assignment, Step committed) {
@@ -211,7 +202,6 @@ void LocalDomain::free_passes() {
   if (std::exchange(most_owned_, 0) == 0) return;
   DW_CHECK(!pass_);
   finished_pass_.reset();
-  free_hedged_walks_memory();
   gravity_ = std::make_unique<Gravity>(physics_, &has_mail_);
   fit_hot_slices();
 }
@@ -408,7 +398,6 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
 
   std::vector<OwnedRange> owned(layout.owned.size());
   std::vector<uint64_t> counts(owned.size());
-  std::vector<DelegatedSlices::Slice> steppers(owned.size());
   std::vector<std::vector<Latecomers>> latecomers(owned.size());
   each_in_parallel(owned.size(), [&](size_t i) {
     const size_t range = layout.owned[i];
@@ -428,7 +417,6 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
       throw DataError("particles have changed on their way between slices, so a machine's memory may be faulty");
     }
     owned[i] = {range, &slice.stepper.particles()};
-    steppers[i] = {layout.plan->slices[range].id, &slice.stepper};
     counts[i] = slice.stepper.particles().size();
   });
 
@@ -444,13 +432,6 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     pass_.reset();
     pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
   }
-  delegated_.begin(*pass_, std::move(steppers));
-  return counts;
-}
-
-std::map<SliceId, uint64_t> LocalDomain::arrivals() const {
-  std::map<SliceId, uint64_t> counts;
-  for (const auto& [id, slice] : slices_) counts[id] = slice.arrivals;
   return counts;
 }
 
@@ -461,79 +442,8 @@ bool LocalDomain::build_early() {
 
 PassTurn LocalDomain::advance_pass(CellMessages messages) {
   for (auto& [from, bytes] : messages) pass_->receive_cell_message(from, std::move(bytes));
-  const bool was_walking = pass_->stage() == ForcePass::Stage::walking;
   ForcePass::Output output = pass_->advance();
-  const bool has_refuted = was_walking && pass_->finished() && delegated_.refute();
-  output.more |= has_refuted;
-  return {std::move(output), pass_->stage(), pass_->cost_so_far(), pass_->progress(), has_refuted};
-}
-
-DelegatedSlices& LocalDomain::delegated() {
-  DW_CHECK(pass_ && pass_->stage() == ForcePass::Stage::walking);
-  return delegated_;
-}
-
-void LocalDomain::answer_hedged_walks(Tree tree, std::vector<HedgeInbox::Letter>& letters) {
-  ForcePass* pass = (tree == Tree::present ? pass_ : finished_pass_).get();
-  DW_CHECK(pass != nullptr);
-  for (HedgeInbox::Letter& letter : letters) {
-    pb::HedgedWalkCells cells = std::move(*letter.message.mutable_cell_request());
-    try {
-      cells.set_cells(pass->answer_hedged_walk(uint64_t{letter.from} << 32 | cells.slice(), cells.cells()));
-      *letter.message.mutable_cell_reply() = std::move(cells);
-    } catch (const DataError& error) {
-      spdlog::debug("A hedged walk on server {:08x} gets no answer: {}", letter.from, error.what());
-    }
-  }
-  std::erase_if(letters, [](const HedgeInbox::Letter& letter) { return !letter.message.has_cell_reply(); });
-}
-
-void LocalDomain::free_hedged_walks_memory() {
-  hedged_walk_.reset();
-  hedged_walks_gravity_.reset();
-  hedged_walks_bytes_ = 0;
-}
-
-HedgedWalkTurn LocalDomain::begin_hedged_walk(const Assignment& assignment, const pb::WalkRequest& request) {
-  hedged_walk_.reset();
-  const double arrivals = static_cast<double>(request.arrivals().size()) / kMinPackedBytes;
-  const double count = static_cast<double>(std::min<uint64_t>(request.count(), UINT32_MAX));
-  const auto bytes =
-      static_cast<uint64_t>(count * balance::kMemoryBytesOwned + arrivals * balance::kMemoryBytesArrived);
-  // A hot slice is worth more than a hedged walk, since it also shortens a recovery.
-  const bool fits = memory_bytes_ == 0 || owned_bytes_ + hot_.bytes() + bytes <= memory_bytes_;
-  if (!fits || physics_.has_hole_substeps()) return {.result = pb::WalkResult()};
-  hedged_walks_bytes_ = std::max(hedged_walks_bytes_, bytes);
-  leave_the_rest_to_hot_slices();
-  std::optional<SliceState> slice =
-      hot_.get(physics_, request.slice(), assignment.previous_version, HotSlices::Use::hedged_walk);
-  if (!slice) return {.result = pb::WalkResult()};
-
-  if (!hedged_walks_gravity_) hedged_walks_gravity_ = std::make_unique<Gravity>(physics_, &has_mail_);
-  const Layout& layout = *assignment.layout;
-  const size_t range = layout.find(request.slice()) - layout.plan->slices.data();
-  try {
-    hedged_walk_.emplace(physics_, *hedged_walks_gravity_, *layout.decomposition, range, std::move(*slice), request);
-  } catch (const Error& error) {
-    return give_up_hedged_walk(error);
-  }
-  return {{.more = true}};
-}
-
-HedgedWalkTurn LocalDomain::advance_hedged_walk(CellMessages replies, const HedgedWalk::Audit& audit) try {
-  if (!hedged_walk_) return {.result = pb::WalkResult()};  // Its memory was needed.
-  HedgedWalkTurn turn = hedged_walk_->advance(std::move(replies), audit);
-  if (turn.result) hedged_walk_.reset();
-  return turn;
-} catch (const Error& error) {
-  return give_up_hedged_walk(error);
-}
-
-// If the step itself is at fault, the slice's owner will find that out.
-HedgedWalkTurn LocalDomain::give_up_hedged_walk(const Error& error) {
-  spdlog::warn("A slice could not be walked for its owner: {}", error.what());
-  hedged_walk_.reset();
-  return {.result = pb::WalkResult(), .has_failed = true};
+  return {std::move(output), pass_->stage(), pass_->cost_so_far()};
 }
 
 TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_margin) const {
@@ -566,7 +476,6 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   struct SliceOutput {
     SliceStepper::Finished finished;
     SliceLoad load;
-    bool is_hedged = false;
     std::vector<Delivery> deliveries;
   };
   std::vector<SliceOutput> slices(layout.owned.size());
@@ -576,13 +485,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
     const std::span<const Force> forces = physics_.has_hole_substeps() ? black_holes_.forces(i) : pass_->forces(i);
     SliceStepper::Finished& finished = slices[i].finished;
-    if (std::optional<DelegatedSlices::Result> result = delegated_.take_result(i)) {
-      finished = slice.stepper.finish_with(std::move(result->kicks));
-      finished.diagnostics = result->diagnostics;
-      slices[i].is_hedged = true;
-    } else {
-      finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i));
-    }
+    finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i));
     add_substep(slice, std::move(finished.change));
     slice.so_far.diagnostics.add_substep(physics_, finished.diagnostics);
     const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
@@ -603,11 +506,6 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
       *output.diagnostics += slice.finished.diagnostics;
       std::move(slice.deliveries.begin(), slice.deliveries.end(), std::back_inserter(output.deliveries));
     }
-  }
-  for (const SliceOutput& slice : slices) {
-    double& cost = output.costs.emplace_back();
-    for (const Piece& piece : slice.load.profile) cost += piece.cost;
-    output.hedges_used += slice.is_hedged ? 1 : 0;
   }
   if (assignment.groups.size() > 1) output.targets = targets_ = pass_->targets();
   output.is_spoiled = pass_->is_spoiled();

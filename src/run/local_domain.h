@@ -11,8 +11,6 @@
 #include "dynamics/black_hole_follower.h"
 #include "dynamics/leapfrog.h"
 #include "run/assignment.h"
-#include "run/delegated_slices.h"
-#include "run/hedged_walk.h"
 #include "run/hot_slices.h"
 #include "run/inbox.h"
 
@@ -39,8 +37,6 @@ struct StepOutput {
   std::optional<Bytes> preview;  // If one was asked for.
   Bytes targets;                 // See ForcePass::targets.
   Takeovers takeovers;
-  std::vector<double> costs;  // Of each owned slice's walk.
-  uint32_t hedges_used = 0;
   bool is_spoiled = false;  // See ForcePass::is_spoiled.
 };
 
@@ -57,8 +53,6 @@ struct PassTurn {
   ForcePass::Output output;
   ForcePass::Stage stage;
   double cost;
-  ForcePass::Progress progress;
-  bool has_refuted_a_helper = false;
 };
 
 // What a worker publishes once its tree is built.
@@ -104,30 +98,18 @@ class LocalDomain {
   // record has the same bytes whoever computes it and whoever sent them.
   std::vector<uint64_t> arrive(const Assignment& assignment, const SharedBatches& batches,
                                std::vector<RangeForecast> ranges);
-  // Those that the last call has put into each slice.
-  std::map<SliceId, uint64_t> arrivals() const;
   // See ForcePass::build_early. The next `arrive` must have the same batches and more, and keeps what it can of this.
   bool build_early();
   PassTurn advance_pass(CellMessages messages);
   TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
   void receive_top(TopOfTree top);
-  // Only the last leapfrog step of a step has more than `targets`, `costs` and `hedges_used` in its output.
+  // Only the last leapfrog step of a step has more than `targets` and `is_spoiled` in its output.
   StepOutput finish(const Assignment& assignment);
 
   // With hole substeps, `depart` and `finish` each need the holes' paths first: see BlackHoleFollower.
   BlackHoleFollower::Part prepare_to_depart(const Assignment& assignment, Step committed, bool takes_census);
   BlackHoleFollower::Part prepare_to_finish(const Assignment& assignment);
   BlackHoleFollower::Part hear_of_black_holes(std::span<const Bytes> parts) { return black_holes_.hear(parts); }
-
-  // Hedged walks. Only while the pass is walking:
-  DelegatedSlices& delegated();
-  // Turns hedged walks' requests for cells into their replies, and drops those that make no sense.
-  enum class Tree { present, finished };
-  void answer_hedged_walks(Tree tree, std::vector<HedgeInbox::Letter>& letters);
-  // There is one hedged walk at a time. These may be called between any two other calls, and do not throw.
-  HedgedWalkTurn begin_hedged_walk(const Assignment& assignment, const pb::WalkRequest& request);
-  HedgedWalkTurn advance_hedged_walk(CellMessages replies, const HedgedWalk::Audit& audit);
-  void end_hedged_walk() { hedged_walk_.reset(); }
 
   // These use the pass of the last `finish`. A sample can be drawn only until the next pass is first advanced.
   std::vector<ForcePass::CellMessage> answer_from_finished_pass(CellMessages messages);
@@ -174,11 +156,8 @@ class LocalDomain {
   bool rewind(SliceId slice, const Version& version);
   void load(SliceId slice, const Version& version, HotSlices::Use use);
   void keep_backed_up_slices_hot(const Layout& layout, Step step);
-  void free_hedged_walks_memory();
   uint64_t owned_count() const;
   void fit_hot_slices(uint64_t arrivals = 0);
-  void leave_the_rest_to_hot_slices();
-  HedgedWalkTurn give_up_hedged_walk(const Error& error);
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
   Departures address(std::map<Route, Migrants> migrants, const Assignment& assignment);
@@ -196,8 +175,6 @@ class LocalDomain {
   HotSlices hot_;
   MemoryAccount::Claim claim_{MemoryAccount::of_process(), MemoryUse::particles};
   uint64_t memory_bytes_;
-  uint64_t used_bytes_ = 0;            // By the owned particles and their arrivals.
-  uint64_t owned_bytes_ = 0;           // What is set aside for them, with room for more arrivals.
   uint64_t most_owned_ = 0;            // `gravity_` keeps the memory for so many particles.
   Takeovers takeovers_;                // Since the last StepOutput.
   std::map<Route, Migrants> staying_;  // Migrants between this server's own slices.
@@ -211,10 +188,6 @@ class LocalDomain {
   std::set<Route> arrived_;     // In that pass.
   bool is_pass_early_ = false;  // It awaits more.
   std::unique_ptr<ForcePass> finished_pass_;
-  DelegatedSlices delegated_;
-  uint64_t hedged_walks_bytes_ = 0;  // `hedged_walks_gravity_` keeps the memory of its largest hedged walk.
-  std::unique_ptr<Gravity> hedged_walks_gravity_;
-  std::optional<HedgedWalk> hedged_walk_;
   Bytes targets_;  // Of the last pass that was finished in this run, in whichever epoch.
 };
 

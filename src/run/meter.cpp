@@ -1,6 +1,5 @@
 #include "run/meter.h"
 
-#include <string_view>
 #include <utility>
 
 namespace driftwell {
@@ -8,7 +7,6 @@ namespace {
 
 const char* purpose_of(const pb::StepMessage& message) {
   if (message.has_cells()) return "remote_mass";
-  if (message.has_hedge()) return kHedgePhase;
   return message.has_migrants() || message.has_offer() || message.has_request() ? "migrants" : "relayed";
 }
 
@@ -23,7 +21,7 @@ void Meter::charge_wait(const char* phase) {
 }
 
 void Meter::charge_work(const char* phase) {
-  if (std::string_view(phase) != kHedgePhase) busy_s_ += uncharged_s();
+  busy_s_ += uncharged_s();
   charge_wait(phase);
 }
 
@@ -35,13 +33,7 @@ void Meter::count(const pb::StepMessage& message, size_t receivers) {
   if (receivers > 0) (*costs_.mutable_bytes())[purpose_of(message)] += receivers * message.ByteSizeLong();
 }
 
-void Meter::count_hedged_walks(uint32_t asked, uint32_t used) {
-  costs_.set_hedges_asked(costs_.hedges_asked() + asked);
-  costs_.set_hedges_used(costs_.hedges_used() + used);
-}
-
 pb::Costs Meter::take() {
-  busy_s_ += hedge_s();
   pb::Costs costs = std::exchange(costs_, {});
   for (const char* purpose : {"migrants", "remote_mass", "relayed"}) (*costs.mutable_bytes())[purpose] += 0;
   costs.set_mean_busy_s(busy_s_);

@@ -6,9 +6,6 @@
 
 namespace driftwell {
 
-// All work for hedged walks, at either end. `busy_s` leaves it out, to show a server's own speed, but `take` does not.
-inline constexpr const char* kHedgePhase = "hedge";
-
 class Meter {
  public:
   Meter(const Clock& clock, const Executor& executor);
@@ -18,13 +15,11 @@ class Meter {
   void charge_work(const char* phase);
   // Counts the bytes of a message that goes to this many servers.
   void count(const pb::StepMessage& message, size_t receivers);
-  void count_hedged_walks(uint32_t asked, uint32_t used);
 
   // In this step so far: the time in which it had a job, and the CPU time of the whole process.
   double busy_s() const { return busy_s_; }
   double cpu_s() const { return seconds(executor_.process_cpu_time() - cpu_mark_); }
   double time_s(const char* phase) const;
-  double hedge_s() const { return time_s(kHedgePhase); }
   double uncharged_s() const { return seconds(clock_.now() - mark_); }
 
   // Ends a step's account, and starts the next.

@@ -21,8 +21,6 @@ void merge_costs(pb::Costs& sum, const pb::Costs& part) {
   sum.set_busiest_bytes(std::max(sum.busiest_bytes(), part.busiest_bytes()));
   sum.set_most_peers(std::max(sum.most_peers(), part.most_peers()));
   sum.set_most_particles(std::max(sum.most_particles(), part.most_particles()));
-  sum.set_hedges_asked(sum.hedges_asked() + part.hedges_asked());
-  sum.set_hedges_used(sum.hedges_used() + part.hedges_used());
   sum.set_core_s(sum.core_s() + part.core_s());
   sum.set_migrants(sum.migrants() + part.migrants());
   sum.set_leader_messages(sum.leader_messages() + part.leader_messages());

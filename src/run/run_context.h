@@ -10,7 +10,6 @@
 #include "run/meter.h"
 #include "run/params.h"
 #include "run/run_host.h"
-#include "run/walk_gauge.h"
 
 namespace driftwell {
 
@@ -21,7 +20,6 @@ struct RunContext {
   const Physics physics;
   const double reach_margin;
   Meter meter;
-  WalkGauge gauge;
   uint64_t least_count_to_build_early = kLeastCountToBuildEarly;
 
   std::map<Round, RoundInbox> inboxes;
@@ -38,13 +36,6 @@ struct RunContext {
     host.send(to, std::move(message));
   }
   void send(ServerId to, pb::StepMessage message) { send({&to, 1}, std::move(message)); }
-  // A hedged walk may need cells from the server on which it runs.
-  void send(ServerId to, Round round, pb::Hedge hedge) {
-    if (to == self) return inboxes[round].hedge.add({self, std::move(hedge)});
-    pb::StepMessage message = round.message();
-    *message.mutable_hedge() = std::move(hedge);
-    send(to, std::move(message));
-  }
 };
 
 }  // namespace driftwell

@@ -37,8 +37,6 @@ std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
 
 bool is_scrambled(const pb::Run& run) { return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled); }
 
-Hedging hedging_of(const pb::Run& run) { return is_scrambled(run) ? Hedging::at_random : Hedging::when_late; }
-
 void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
   std::string details;
   for (const auto& [phase, time_s] : costs.seconds()) details += fmt::format(" {}_s={:.3f}", phase, time_s);
@@ -81,8 +79,6 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
                parts.reach_margin, Meter(parts.clock, parts.executor)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
       warmer_(parts.self, parts.executor, parts.queue, parts.store, parts.domain.hot_slices(), context_.physics),
-      hedger_(context_, parts.clock, hedging_of(run_), random_(), [this] { handle([] {}); }),
-      helper_(context_, parts.clock, hedging_of(run_), run_.audit_share(), random_()),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step),
@@ -197,15 +193,10 @@ void StepRunner::receive(ServerId from, pb::StepMessage message) {
     if (targets != nullptr) context_.peers_targets[from] = share(std::move(*targets->mutable_targets()));
 
     const Round round{{message.step()}, message.round()};
-    if (message.hedge().has_echo()) return helper_.take_echo(from, Instant(message.hedge().echo()));
-    if (message.hedge().has_ping()) {
-      message.mutable_hedge()->set_echo(message.hedge().ping());
-      return context_.send(from, std::move(message));
-    }
     if (finished_pass_ && round < finished_pass_->round) return;  // A late reply that nobody needs.
     if (context_.inboxes.size() > kMaxOpenRounds) throw DataError("too many messages came out of turn");
-    if (message.has_cells() || message.has_hedge()) context_.domain.set_has_mail(true);
-    context_.inboxes[round].add(from, std::move(message), clock_.now());
+    if (message.has_cells()) context_.domain.set_has_mail(true);
+    context_.inboxes[round].add(from, std::move(message));
   });
 }
 
@@ -254,7 +245,6 @@ void StepRunner::run(Job job) {
       context_.meter.charge_work(phase);
       if (*failure) std::rethrow_exception(*failure);
       done();
-      follow_walk();
       if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);
       if (task_ && task_->is_spoiled()) return give_up_spoiled_step();
       if (task_ && task_->stage() == StepTask::Stage::done) finish_task();
@@ -267,52 +257,9 @@ void StepRunner::run(Job job) {
 std::optional<Job> StepRunner::next_job() {
   if (std::optional<Job> job = answer_late_peers()) return job;
   if (has_failed_) return task_ && task_->is_spoiled() ? draw_sample() : std::nullopt;
-  if (std::optional<Job> job = hedge()) return job;
-  if (hedger_.holds_walk()) return std::nullopt;
   if (std::optional<Job> job = advance_step()) return job;
   if (std::optional<Job> job = draw_sample()) return job;
   return task_ ? task_->build_early() : std::nullopt;
-}
-
-// A backup has a slice only as it was between steps, so only the first leapfrog step of a step can be hedged.
-void StepRunner::follow_walk() {
-  const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt;
-  if (!round || task_->substep() > 0 || context_.physics.substeps >= kSubstepsStoredWhole) return;
-  if (context_.physics.has_hole_substeps()) return;  // A hedged walk does not follow the black holes.
-  if (std::exchange(hedged_round_, round) != round) {
-    hedger_.begin(assignments_.at(step_), *round);
-    helper_.begin(assignments_.at(step_), *round);
-  }
-  if (task_->stage() != StepTask::Stage::walk) hedger_.end();
-}
-
-std::optional<Job> StepRunner::hedge() {
-  if (finished_pass_) {
-    if (std::optional<Job> job = answer_hedged_walks(LocalDomain::Tree::finished, finished_pass_->round)) return job;
-  }
-  if (const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt) {
-    if (std::optional<Job> job = answer_hedged_walks(LocalDomain::Tree::present, *round)) return job;
-  }
-  if (std::optional<Job> job = hedger_.next_job()) {
-    task_->wake_pass();
-    return job;
-  }
-  const bool is_awaited = task_ && task_->has_cell_messages() && !hedger_.holds_walk();
-  return is_awaited ? std::nullopt : helper_.next_job();
-}
-
-std::optional<Job> StepRunner::answer_hedged_walks(LocalDomain::Tree tree, Round round) {
-  std::vector<HedgeInbox::Letter>& requests = context_.inboxes[round].hedge.cell_requests;
-  if (requests.empty()) return std::nullopt;
-  return make_job(
-      kHedgePhase,
-      [&domain = context_.domain, tree, letters = std::exchange(requests, {})]() mutable {
-        domain.answer_hedged_walks(tree, letters);
-        return std::move(letters);
-      },
-      [this, round](std::vector<HedgeInbox::Letter> replies) {
-        for (HedgeInbox::Letter& reply : replies) context_.send(reply.from, round, std::move(reply.message));
-      });
 }
 
 std::optional<Job> StepRunner::answer_late_peers() {
@@ -429,15 +376,14 @@ void StepRunner::finish_task() {
   if (is_first) replicator_.send_all();  // The pool has shown nothing since before the fault.
 }
 
-// The balancer plans for one leapfrog step. It must see this server's own speed, or it would leave a lasting slowness
-// to the helpers.
+// The balancer plans for one leapfrog step.
 pb::Report StepRunner::loads_of(const StepOutput& output) {
   pb::Report report;
   report.set_step(step_.value);
   const Meter& meter = context_.meter;
   const double waited_s = std::min(meter.time_s("wait_remote_mass"), kMaxWaitInALoad * meter.busy_s());
-  const double busy_s = meter.busy_s() + context_.gauge.take_spared_s() + waited_s;
-  const double cpu_s = meter.busy_s() > 0 ? meter.cpu_s() * busy_s / (meter.busy_s() + meter.hedge_s()) : meter.cpu_s();
+  const double busy_s = meter.busy_s() + waited_s;
+  const double cpu_s = meter.busy_s() > 0 ? meter.cpu_s() * busy_s / meter.busy_s() : meter.cpu_s();
   const ServerLoad load{.id = context_.self,
                         .busy_s = busy_s / context_.physics.substeps,
                         .slices = output.loads,

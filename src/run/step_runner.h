@@ -2,11 +2,9 @@
 // time on Queue::compute, and reports each step to the leader. Of the jobs that are ready, it takes the first of these:
 //
 //   1. Answers from the last force pass to workers that are still in it. They are late, so everyone waits for them.
-//   2. Hedged walks: answering helpers, asking for help, and walking a slice for an owner that is later than this
-//   server.
-//   3. The next job of the current step.
-//   4. Drawing a sample of the last force pass for an audit.
-//   5. Building the next tree, as far as that is possible without the last migrants.
+//   2. The next job of the current step.
+//   3. Drawing a sample of the last force pass for an audit.
+//   4. Building the next tree, as far as that is possible without the last migrants.
 //
 // With none ready the server is idle, and its records, its hot slices and other servers' audits get the CPU.
 #pragma once
@@ -18,8 +16,6 @@
 
 #include "proto/cluster.pb.h"
 #include "run/delta_replicator.h"
-#include "run/hedger.h"
-#include "run/helper.h"
 #include "run/kept_forecasts.h"
 #include "run/params.h"
 #include "run/slice_warmer.h"
@@ -95,14 +91,11 @@ class StepRunner {
   void run(Job job);
   std::optional<Job> next_job();
   std::optional<Job> answer_late_peers();
-  std::optional<Job> answer_hedged_walks(LocalDomain::Tree tree, Round round);
-  std::optional<Job> hedge();
   std::optional<Job> advance_step();
   bool rests();
   std::optional<Job> begin_step();
   std::optional<Job> draw_sample();
 
-  void follow_walk();
   void keep_pass(Round round);
   void give_up_spoiled_step();
   void finish_task();
@@ -123,8 +116,6 @@ class StepRunner {
   RunContext context_;
   DeltaReplicator replicator_;
   SliceWarmer warmer_;
-  Hedger hedger_;
-  Helper helper_;
   const std::set<ServerId> forecasters_;   // Those that have kept the distribution of `start_`,
   SharedDistribution start_distribution_;  // and this server's own, if it has.
 
@@ -139,7 +130,6 @@ class StepRunner {
   SharedLayout newest_layout_;
   std::optional<StepTask> task_;  // For `step_`, once it can begin.
   std::optional<FinishedPass> finished_pass_;
-  std::optional<Round> hedged_round_;  // The last in which `hedger_` and `helper_` began.
   uint32_t passes_without_audit_ = 0;
   bool suspects_a_fault_;  // The next sample is a large one, and is not put off.
   std::map<Step, Unstored> unstored_;

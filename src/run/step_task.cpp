@@ -5,15 +5,6 @@
 #include "run/forecast_sharing.h"
 
 namespace driftwell {
-namespace {
-
-std::vector<SliceId> owned_slices(const Layout& layout) {
-  std::vector<SliceId> slices;
-  for (const size_t range : layout.owned) slices.push_back(layout.plan->slices[range].id);
-  return slices;
-}
-
-}  // namespace
 
 void send_cell_messages(RunContext& context, Round round, std::vector<ForcePass::CellMessage> messages) {
   for (ForcePass::CellMessage& cells : messages) {
@@ -63,11 +54,6 @@ const char* StepTask::awaited() const {
   if (hole_rounds_) return "wait_top";
   if (stage_ <= Stage::build) return "wait_migrants";  // A neighbour's border comes once it has its migrants.
   return stage_ <= Stage::await_top ? "wait_top" : "wait_remote_mass";
-}
-
-bool StepTask::has_cell_messages() const {
-  const auto inbox = context_.inboxes.find(round_);
-  return stage_ >= Stage::walk && inbox != context_.inboxes.end() && !inbox->second.cell_messages.empty();
 }
 
 StepOutput StepTask::take_output() {
@@ -148,13 +134,9 @@ std::optional<Job> StepTask::take_in_migrants() {
   return make_job(
       "migrate",
       [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches),
-       ranges = std::move(forecast_->ranges)] {
-        std::vector<uint64_t> counts = domain.arrive(*assignment, batches, ranges);
-        return std::pair(std::move(counts), domain.arrivals());
-      },
-      [this](std::pair<std::vector<uint64_t>, std::map<SliceId, uint64_t>> result) {
-        counts_ = std::move(result.first);
-        context_.gauge.set_arrivals(std::move(result.second));
+       ranges = std::move(forecast_->ranges)] { return domain.arrive(*assignment, batches, ranges); },
+      [this](std::vector<uint64_t> counts) {
+        counts_ = std::move(counts);
         pass_has_work_ = true;
         early_build_ = EarlyBuild::not_begun;
         stage_ = Stage::build;
@@ -203,7 +185,6 @@ std::optional<Job> StepTask::build() {
 }
 
 void StepTask::publish(std::optional<TreeSummary> tree) {
-  context_.gauge.publish_tree();
   has_published_tree_ = tree.has_value();
   pb::MemberSummary summary;
   pb::DomainState& state = *summary.mutable_state();
@@ -277,11 +258,7 @@ std::optional<Job> StepTask::walk() {
         pass_has_work_ = turn.output.more;
         const double cost = turn.cost - std::exchange(pass_cost_, turn.cost);
         cost_ += cost;
-        const double busy_s = context_.meter.busy_s() - busy_before_s;
-        context_.host.worked(cost, busy_s);
-        context_.gauge.add_turn(owned_slices(*assignment_->layout), turn.progress, busy_s);
-        is_planted_ = true;
-        if (turn.has_refuted_a_helper) context_.host.event("helper's kicks refuted");
+        context_.host.worked(cost, context_.meter.busy_s() - busy_before_s);
         if (turn.stage == ForcePass::Stage::finished) stage_ = Stage::kick;
       });
 }
@@ -291,10 +268,6 @@ Job StepTask::kick() {
       "kick", [&domain = context_.domain, assignment = assignment_] { return domain.finish(*assignment); },
       [this](StepOutput output) {
         context_.own_targets = std::move(output.targets);
-        context_.gauge.end_walk(output.costs);
-        context_.meter.count_hedged_walks(0, output.hedges_used);
-        if (output.hedges_used > 0) context_.host.event("helper's kicks used");
-        is_planted_ = false;
         output_ = std::move(output);
         finished_round_ = std::exchange(round_, hole_rounds_ ? hole_rounds_->next_round() : round_.next());
         hole_rounds_.reset();

@@ -49,13 +49,7 @@ class StepTask {
   // The phase to charge while it has no job.
   const char* awaited() const;
   double cost_so_far() const { return cost_; }
-  // The round of its force pass, from the planting of the top of the tree until the kick.
-  std::optional<Round> planted_round() const { return is_planted_ ? std::optional(round_) : std::nullopt; }
   uint32_t substep() const { return substep_; }
-  // Other workers may be waiting for its next job.
-  bool has_cell_messages() const;
-  // Slices have been delegated, settled or recalled.
-  void wake_pass() { pass_has_work_ = true; }
   // The round of a force pass that has been kicked since the last call, if there is one.
   std::optional<Round> take_finished_round() { return std::exchange(finished_round_, std::nullopt); }
   // Its last force pass was (ForcePass::is_spoiled), so it must not go on.
@@ -98,7 +92,6 @@ class StepTask {
   std::optional<TopOfTree> top_;     // Until the force pass has it.
   bool pass_has_work_ = false;       // It can go on without a further message.
   bool has_published_tree_ = false;  // In this round.
-  bool is_planted_ = false;
   enum class EarlyBuild { not_begun, under_way, done } early_build_ = EarlyBuild::not_begun;
   double pass_cost_ = 0;
   double cost_ = 0;  // Of all its passes.

@@ -22,7 +22,7 @@ class Buckets {
 
   // Sorts the particles.
   Buckets(const Rules& rules, const Domain& domain, std::span<const RangeForecast> forecasts, Workspace& workspace);
-  // The same for a hedged walk, whose shared buckets are the claims of `edges`.
+  // The same for an outside walk, whose shared buckets are the claims of `edges`.
   Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, Workspace& workspace);
 
   // Before any border is sent or received: the domain has grown. The buckets that gain no particle stay built.

@@ -53,8 +53,8 @@ class RemoteCells {
   // Answers requests, and fills in the cells that replies bring. Until `foresee`, requests must be early ones.
   void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
   void send_requests(std::vector<CellMessage>& out);
-  Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) {
-    return answer(hedged_walks_[hedged_walk], request);
+  Bytes answer_outside_walk(uint64_t outside_walk, ByteView request) {
+    return answer(outside_walks_[outside_walk], request);
   }
   const Misfits& misfits() const { return misfits_; }
 
@@ -87,7 +87,7 @@ class RemoteCells {
   std::shared_ptr<const TopTree> top_;  // Null until `foresee`.
   Workspace& workspace_;
   std::map<ServerId, Peer> peers_;
-  std::map<uint64_t, Peer> hedged_walks_;
+  std::map<uint64_t, Peer> outside_walks_;
   std::unordered_set<const Cell*> asked_;
   tbb::concurrent_vector<Prefix> names_;
   std::mutex misfits_mutex_;  // Several threads read replies.
