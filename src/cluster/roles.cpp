@@ -129,7 +129,7 @@ void Roles::take_transfer(const net::Path& path, const pb::LeadershipTransfer& t
 void Roles::trust_disks(const pb::Command& command, std::function<void(pb::Reply)> done) {
   if (trust_.is_given()) return trust_.when_ended(std::move(done));
   pb::Reply reply = refuse(kNeedsNoWord);
-  if (leader() == 0 && !leader_) {
+  if (!in_open_epoch() && !leader_) {
     reply = may_stand() ? trust_.take(command) : reply_of(pb::Reply::UNAVAILABLE, kCannotLead);
   }
   if (!trust_.is_given()) return context_.clock.after({}, [reply, done = std::move(done)] { done(reply); });
@@ -143,6 +143,11 @@ void Roles::stand_on_trust() {
   trust_.renew(parts_.search.blocked_reason().awaits_operator);
   become_follower();
   if (may_stand()) become_candidate(std::nullopt);
+}
+
+// A pool that has gone on before it was found to wait for the word has not used it.
+void Roles::committed() {
+  trust_.is_given_early() ? trust_.end(pb::Reply::REFUSED, kNeedsNoWord) : trust_.end(pb::Reply::DONE, "");
 }
 
 void Roles::end_lapsed_trust() {

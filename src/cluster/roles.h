@@ -58,7 +58,7 @@ class Roles {
   // The operator's word on the disks (consensus/disk_trust.h). It lasts until a commit, or until it has lapsed.
   void trust_disks(const pb::Command& command, std::function<void(pb::Reply)> done);
   bool has_trust() const { return trust_.is_given(); }
-  void committed() { trust_.end(pb::Reply::DONE, ""); }
+  void committed();
   void end_lapsed_trust();
   bool may_stand() const;
 
