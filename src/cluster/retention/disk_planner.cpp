@@ -309,8 +309,8 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
     outlook_.full = false;
     return;
   }
-  if (!many_full_since_) next_stuck_ = now + 2 * notice_;
   many_full_since_ = many_full_since_.value_or(now);
+  if (!outlook_.full) next_stuck_ = now + 2 * notice_;  // Only the time in which the run has waited counts.
   outlook_.full = !can_do_without || (is_pool_crowded && now - *many_full_since_ < notice_);
   outlook_.tight = outlook_.crowded = true;
   outlook_.used_share = std::max(outlook_.used_share, kFullShare);

@@ -93,6 +93,23 @@ TEST_F(DiskPlannerTest, AProgramThatTakesAllFreedRoomCostsKeptStepsOnlyOnce) {
   EXPECT_EQ(thinnings, 1);
 }
 
+TEST_F(DiskPlannerTest, ARunIsStuckOnlyOnceItHasWaitedItselfHoweverLongManyDisksWereFull) {
+  Instant now(1h);
+  const auto review_after = [&](Duration time) {
+    planner_.review(machines_, kServers, now += time);
+    return planner_.take_outlook();
+  };
+  for (ServerId server = 3; server <= kServers; ++server) report(server, 950, 1000);
+  review_after(0s);
+  ASSERT_FALSE(review_after(10min).full);
+  report(2, 950, 1000);
+  const DiskOutlook waiting = review_after(1s);
+  EXPECT_TRUE(waiting.full);
+  EXPECT_FALSE(waiting.stuck);
+  EXPECT_FALSE(review_after(89s).stuck);
+  EXPECT_TRUE(review_after(1s).stuck);
+}
+
 TEST_F(DiskPlannerTest, TheExcessIsWhatTheSecondEmptiestMachineMustLose) {
   for (ServerId server = 1; server <= kServers; ++server) report(server, 900 + 10 * server, 1000);
   planner_.review(machines_, kServers, Instant(1h));
