@@ -32,8 +32,7 @@ Two more failed at a412eb5d.
 
 | Seed | Message | Cause |
 |---|---|---|
-| 6101084 | "later-1 is refused: the pool no longer has this run's uploaded particles" | The run had waited for room, so the pool ended the upload, as P343 promises. The simulator did not allow for that. It now does, if disks were filled during the upload and a run has waited for room |
-
+| 6101084 | "later-1 is refused: the pool no longer has this run's uploaded particles" | The run had waited for room, so the pool ended the upload, as P343 promises. The simulator did not allow for that. A first excuse, for any upload during which disks were filled, was rejected as wider than the promise. Since 0.8 the referee excuses it only if no run has advanced for the promised time, and the operator must then succeed with a second upload. In this seed that time is 2 s, and the run had waited from 17.55 s when the upload was ended at 19.61 s |
 | 6104813 | "nothing has destroyed step 3, and yet an alert says: Kept step 3 of run simulated is lost" | [A bug](bugs/step-on-newcomers-was-called-lost.md), now fixed |
 ## The testers' scripts at a8da98fd
 

@@ -208,12 +208,21 @@ RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double s
   return runs_.add(std::move(job));
 }
 
+RunRecord& Operator::upload_only(Job job) {
+  RunRecord& run = runs_.add(std::move(job));
+  to_upload_[run.id()] = slices_of(run.job);
+  held_back_ = run.id();
+  submit(run);
+  return run;
+}
+
 void Operator::submit(RunRecord& run) {
   unanswered_.insert(run.id());
   insist_on(run);
 }
 
 void Operator::insist_on(RunRecord& run) {
+  if (held_back_ == run.id() && to_upload_[run.id()].empty()) unanswered_.erase(std::exchange(held_back_, 0));
   if (!unanswered_.contains(run.id())) return;
   world_.timeline.after(700ms, [this, &run] { insist_on(run); });
   pb::Command command;
@@ -222,10 +231,7 @@ void Operator::insist_on(RunRecord& run) {
     command.set_renews_upload(begun_uploads_.contains(run.id()));
     return ask_and_listen(command, [this, &run](const pb::Reply& reply) {
       if (reply.outcome() == pb::Reply::DONE) return upload(run);
-      if (reply.message().find("deleted this upload") == std::string::npos) return;
-      world_.timeline.count("operator", "(operator) begins an upload again");
-      // The slices must be the same, since the run keeps its ID here.
-      if (auto begun = begun_uploads_.extract(run.id())) to_upload_[run.id()] = std::move(begun.mapped());
+      if (reply.message().find("deleted this upload") != std::string::npos) begin_upload_again(run);
     });
   }
   *command.mutable_submit()->mutable_run() = run.job.run;
@@ -238,6 +244,10 @@ void Operator::insist_on(RunRecord& run) {
               reply.message());
       return world_.timeline.count("operator", "(operator) submits again, as the disks were too small");
     }
+    if (reply.message().find("no longer has this run's uploaded particles") != std::string::npos) {
+      if (!to_upload_[run.id()].empty()) return;  // It answers an earlier attempt.
+      if (referee_.storage().take_excuse_for_ended_upload(run.id())) return begin_upload_again(run);
+    }
     if (reply.outcome() == pb::Reply::UNAVAILABLE || unanswered_.erase(run.id()) == 0) return;
     if (reply.outcome() == pb::Reply::DONE) return;
     world_.timeline.count("operator", "(operator) has a submission refused");
@@ -246,6 +256,12 @@ void Operator::insist_on(RunRecord& run) {
             reply.message());
     run.given_up = true;
   });
+}
+
+// The slices must be the same, since the run keeps its ID here.
+void Operator::begin_upload_again(const RunRecord& run) {
+  world_.timeline.count("operator", "(operator) begins an upload again");
+  if (auto begun = begun_uploads_.extract(run.id())) to_upload_[run.id()] = std::move(begun.mapped());
 }
 
 void Operator::upload(RunRecord& run) {

@@ -37,6 +37,9 @@ class Operator {
   RunRecord& add_branch(const RunRecord& parent, uint64_t step, double share = 0, const std::string& submitter = "",
                         int least_copies = 0);
   void submit(RunRecord& run);
+  // Uploads the job's particles, and stops before the submission.
+  RunRecord& upload_only(Job job);
+  bool has_uploaded() const { return held_back_ == 0; }
   void delete_unless_last(RunRecord& run);
   void set_state(RunId run, pb::Run::State state);
   void remove(Host& host);
@@ -59,6 +62,7 @@ class Operator {
   void branch();
   void insist_on(RunRecord& run);
   void upload(RunRecord& run);
+  void begin_upload_again(const RunRecord& run);
   void delete_run();
   void ask_deletion(const RunRecord& run);
   void interrupt_run();
@@ -73,6 +77,7 @@ class Operator {
   World& world_;
   Chance& chance_;
   Referee& referee_;
+  RunId held_back_ = 0;
   Runs& runs_;
   std::optional<Retries> retries_;
   std::vector<Host*> removed_;

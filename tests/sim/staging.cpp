@@ -162,6 +162,26 @@ class Stage : Actors {
             "a server gives up its vote, though its disk is only full");
   }
 
+  // The disks fill between an upload and its submission. The upload ends, but only once the run has waited for room.
+  void end_an_upload_for_room() {
+    advance(run_, 5);
+    Job job = run_.job;
+    job.run.set_id(run_.id() + 2);
+    job.run.set_name("later");
+    RunRecord& later = admin.upload_only(std::move(job));
+    const auto has_upload = [&] {
+      return std::ranges::any_of(referee.config().retention().holds(),
+                                 [](const pb::Hold& hold) { return hold.reason() == pb::Hold::UPLOAD; });
+    };
+    await("take the upload", [&] { return has_upload() && admin.has_uploaded(); });
+    faults.fill_all_disks_to(1);
+    await("end the upload", [&] { return !has_upload(); });
+    admin.submit(later);
+    await("refuse the run", [&] { return world.timeline.counts().contains("(operator) begins an upload again"); });
+    faults.free_disks();
+    advance(later, 3);
+  }
+
   // A branch of a branch must keep the steps of both ancestors, when one is deleted and the other replaced.
   void delete_ancestors() {
     advance(run_, 12);
@@ -1173,6 +1193,19 @@ class Stage : Actors {
     require(trust_disks(asked) == pb::Reply::DONE, "{} refuses `trust-disks`, though a majority waits", asked.name());
   }
 
+  // The run advances, so no server may confirm `trust-disks`, and none may disturb the pool for it.
+  void trust_disks_needlessly() {
+    advance(run_, 8);
+    const auto elections = world.timeline.counts().at("leader elected");
+    for (int round = 0; round < 4; ++round) {
+      for (Host& host : world.hosts) {
+        require(trust_disks(host) == pb::Reply::REFUSED, "{} takes `trust-disks` in a healthy pool", host.name());
+      }
+      advance(run_, 1);
+    }
+    require(world.timeline.counts().at("leader elected") == elections, "`trust-disks` has cost an election");
+  }
+
   // The operator vouches for two of three servers, one of them on an empty disk, and so gives up what the third alone
   // knows. When the third returns, it must undo nothing, however late its epoch is.
   void trust_an_empty_disk() {
@@ -1710,11 +1743,15 @@ void wait_as_a_large_pool(Scenario& scenario) {
   scenario.timing.suspicion = least_suspicion_timeout(scenario.timing.suspicion, 600);
 }
 
-void upload_one_step(Scenario& scenario) {
+void upload_the_run(Scenario& scenario) {
   pb::Run& run = scenario.job.run;
   run.clear_model();
   *run.mutable_initial() = to_wire(tally(scenario.job.initial));
-  run.set_last_step(0);
+}
+
+void upload_one_step(Scenario& scenario) {
+  upload_the_run(scenario);
+  scenario.job.run.set_last_step(0);
 }
 
 // Each server has a lab of its own. The run is made from a model, so that it can be recomputed whatever is lost.
@@ -1834,6 +1871,7 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::restore_a_whole_membership,
         [](Scenario& scenario) { set_up_labs(scenario, 3, scenario.job.run.id() / 2 % 2 == 0 ? 2 : 4); }}},
       {"trusted-empty-disk", {&Stage::trust_an_empty_disk, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
+      {"trusted-needlessly", {&Stage::trust_disks_needlessly, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"trusted-at-once", {&Stage::trust_disks_at_once, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"ended-before-given-up-steps",
        {&Stage::end_run_before_given_up_steps, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
@@ -1914,6 +1952,7 @@ const std::map<std::string, Situation>& situations() {
           scenario.between_labs = 30ms;
           scenario.timing.inventory_every = {};
         }}},
+      {"upload-ended-for-room", {&Stage::end_an_upload_for_room, upload_the_run}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"checkpoint-given-up",
        {&Stage::revoke_after_a_checkpoint_was_given_up,

@@ -74,7 +74,27 @@ void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
   promises_.push_back({of_run.selected, step, world_.timeline.now() + promised});
 }
 
+bool StorageReferee::waits_for_room() const {
+  return last_wait_ && steps_of_all_runs() <= last_wait_->steps + kStepsInFlight;
+}
+
+void StorageReferee::note_wait_for_room() {
+  if (!waits_for_room()) last_wait_ = {world_.timeline.now(), steps_of_all_runs()};
+}
+
+void StorageReferee::note_ended_uploads(const pb::ClusterConfig& next) {
+  const auto least_wait = 2 * world_.scenario.timing.retention / kFastestClock;
+  if (!waits_for_room() || world_.timeline.now() - last_wait_->began < least_wait) return;
+  if (!were_disks_filled(last_wait_->began)) return;
+  const auto is_upload = [](const pb::Hold& hold) { return hold.reason() == pb::Hold::UPLOAD; };
+  if (std::ranges::any_of(next.retention().holds(), is_upload)) return;
+  for (const pb::Hold& hold : config_->retention().holds()) {
+    if (is_upload(hold)) uploads_ended_for_room_.insert(hold.run());
+  }
+}
+
 void StorageReferee::check_config(const PoolView& view) {
+  note_ended_uploads(*view.config);
   const bool has_new_revocation = revocations_in(*view.config) != revocations_in(*config_);
   config_ = view.config;
   const Instant now = world_.timeline.now();

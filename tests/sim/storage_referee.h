@@ -48,6 +48,11 @@ class StorageReferee {
   bool was_short_of_room(Instant since) const { return disks_ != Disks::roomy || since < roomy_since_; }
   // Whether disks were in fact made full or small at any time since then.
   bool were_disks_filled(Instant since) const { return disks_ == Disks::full || since < freed_at_; }
+  // A leader has begun to wait for room.
+  void note_wait_for_room();
+  // Whether this run's upload has ended when the runs had waited for room for twice the retention time. Asking uses up
+  // that excuse.
+  bool take_excuse_for_ended_upload(RunId run) { return uploads_ended_for_room_.erase(run) > 0; }
   // `asked`: when the command was sent. `reply` says what the client then waits for.
   void note_pin(const std::string& owner, RunId run, uint64_t step, Instant until, Instant asked,
                 const pb::Reply& reply);
@@ -74,6 +79,11 @@ class StorageReferee {
     bool may_await_repair = false;  // It may rightly have only one copy for now.
   };
 
+  struct WaitForRoom {
+    Instant began;
+    uint64_t steps;  // Of all runs, then.
+  };
+
   struct Damage {
     std::unique_ptr<Autopsy> rest;
     std::map<RunId, uint64_t> harmed_end;  // Later steps were stored after it.
@@ -82,6 +92,8 @@ class StorageReferee {
   std::vector<Owed> lasting_steps();
   std::vector<Owed> recent_steps();
   uint64_t steps_of_all_runs() const;
+  bool waits_for_room() const;
+  void note_ended_uploads(const pb::ClusterConfig& next);
   void check_kept_list(const RunRecord& run);
   void check_confirmed_pins(Autopsy& disks);
   void check_loss_alert(const pb::Alert& alert);
@@ -95,6 +107,8 @@ class StorageReferee {
   Runs& runs_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
   std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
+  std::optional<WaitForRoom> last_wait_;
+  std::set<RunId> uploads_ended_for_room_;
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
   Steps thinned_out_;                                   // Until one is listed again, and has two copies.
