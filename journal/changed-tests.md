@@ -651,3 +651,9 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
 - The tests of hedged walks went with them ("Remove the tests of hedged walks"): `test_hedged_walks.py`, the campaign `helpers`, `walk_gauge_test.cpp`, three cases of `step_runner_test.cpp` and the simulator's wrong helpers. The tests of the walk itself stay as `outside_walk_test.cpp`, and now walk every range both during and after its owner's pass. The simulator's fault that struck a helper strikes a backup that has just taken over a hot slice, and the faults beside a straggler wait until a step has waited for it, in place of a helper's walk. Review pending.
 - The simulator excuses an upload that the pool has ended for room ("Let the simulator judge uploads that end for room"). Before, any such refusal of a submission failed the seed, though P343 promises it. It is now excused once, and only if all uploads ended while disks were filled and no run had advanced beyond its steps in flight for the promised time since a leader began to wait. The operator must then succeed with a second upload. Review pending.
+- The tests of pools that mix 0.6 with this release became tests across the new wire version ("Test upgrades across the new wire version"). Review pending.
+  - `test_upgrade_from_0_6_and_0_7.py` makes all its old checks for both releases. In place of an upgraded server that rejoins at once, it demands that the server is refused, that the old majority goes on, and that no shown step is lost.
+  - In `test_answers_during_an_upgrade.py` an upgraded server among old ones must give a 503, and afterwards all must answer as a pool that was never old.
+  - `test_series_through_an_upgrade.py` checks the rows and files of all three keepers, where it checked one.
+  - An old server can no longer be removed by an upgraded leader. `test_last_copies_of_snapshots.py` removes or drains its holder after the upgrade, and demands two copies on the servers that stay. The old test counted three, of which one lay unused on a server that was still old. This also replaces `test_leave_during_an_upgrade.py`.
+  - `TakesMigrantsThatAnOlderVersionHasNotSummed` went with its path.

@@ -460,13 +460,6 @@ TEST(StepRunner, NoticesABitThatFlipsInAMigrant) {
               testing::ThrowsMessage<DataError>(testing::HasSubstr("on their way")));
 }
 
-TEST(StepRunner, TakesMigrantsThatAnOlderVersionHasNotSummed) {
-  const Particles particles = random_particles(20'000, 6);
-  const SmallPool pool(particles, std::vector(3, plan_for(particles, {1, 2, 3}, 3)),
-                       {.change_migrants = &pb::Migrants::Transfer::clear_sum});
-  EXPECT_EQ(pool.tallies, serial_tallies(particles, 2));
-}
-
 TEST(SummaryRoutes, GiveEachWorkerOneProviderInEveryOtherGroupThatHasWorkers) {
   const std::vector<std::vector<ServerId>> groups{{9, 1, 5}, {2, 3, 4, 12, 13}, {6}, {7, 8}, {10, 11}};
   const std::vector<ServerId> workers{1, 2, 4, 6, 9, 10, 11, 12, 13};

@@ -1,12 +1,10 @@
-"""An upgraded server gives its own release's answers, while the others still run 0.6."""
+"""An upgraded server never gives the answers of an older release, neither during the upgrade nor after it."""
 
 import json
 
-from support import program
-from support.consortium import Consortium
-from support.program import BINARY, wait_until
-from support.snapshot_copies import OLD, needs_0_6, start_again
-from support.stored_steps import wait_for_step
+from support.program import wait_until
+from support.stored_steps import pool_of, wait_for_step
+from support.upgrades import needs_old_releases, old_pool, replace_program, upgrade
 
 MODEL = "encounter:n=3000,2.mass_factor=1,2.separation=60,2.pericentre=10"
 
@@ -21,20 +19,25 @@ def masses_from(labs, name):
     return answer("bound?galaxy=2")["mass"], answer("groups")["masses"]
 
 
-@needs_0_6
+def compute(labs):
+    labs.operate("submit", "--ic", MODEL, "--substeps", 200, "--steps", 1, "--name", "pair", "--copies", 3,
+                 "--physics-version", 10)
+    wait_for_step(labs, 1, "pair")
+
+
+@needs_old_releases
 def test_no_server_of_0_6_has_a_part_in_an_upgraded_servers_analysis(tmp_path, monkeypatch):
-    monkeypatch.setattr(program, "BINARY", OLD)
-    with Consortium(tmp_path, "abc") as labs:
-        for name in "abc":
-            founding = ["--found"] if name == "a" else []
-            labs.launch(name, [OLD, "server", *labs.flags(name, labs.invite(name)), *founding], name)
-        labs.wait_for_members(*"abc")
-        labs.operate("submit", "--ic", MODEL, "--substeps", 200, "--steps", 1, "--name", "pair", "--copies", 3)
-        wait_for_step(labs, 1, "pair")
-        monkeypatch.setattr(program, "BINARY", BINARY)
-        start_again(labs, "c", BINARY)
-        old, during = masses_from(labs, "a"), masses_from(labs, "c")
-        for name in "abc":
-            start_again(labs, name, BINARY)
-        assert during == masses_from(labs, "a")
-        assert old[0] != during[0], "the releases must disagree about this step"
+    for folder in "old", "new":
+        (tmp_path / folder).mkdir()
+    with old_pool("0.6", tmp_path / "old", "abc", monkeypatch) as labs:
+        compute(labs)
+        old = masses_from(labs, "a")
+        replace_program(labs, "c")
+        wait_until(lambda: "of the servers' protocol" in labs.log("c").read_text(), "c to be refused")
+        assert labs.request("c", "/v1/steps/1/bound?galaxy=2").status == 503
+        upgrade(labs, monkeypatch)
+        upgraded = [masses_from(labs, name) for name in "abc"]
+    with pool_of(tmp_path / "new", "abc") as labs:
+        compute(labs)
+        assert upgraded == [masses_from(labs, "a")] * 3
+    assert old[0] != upgraded[0][0], "the releases must disagree about this step"

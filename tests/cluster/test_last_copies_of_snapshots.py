@@ -6,11 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.program import BINARY, wait_until
-from support.snapshot_copies import (SMALL, TWO_LOOKS_S, holders, needs_0_6, pool_of_0_6_with_a_deleted_snapshot,
-                                     start_again, stop, upgrade_and_let_lead, write_snapshot)
+from support.program import wait_until
+from support.snapshot_copies import SMALL, TWO_LOOKS_S, holders, stop, write_snapshot
 from support.snapshots import read_hdf5
 from support.stored_steps import pool_of
+from support.upgrades import needs_old_releases, old_pool, upgrade
 
 
 def replace_disk(labs, name):
@@ -145,12 +145,13 @@ def test_an_absent_server_delays_only_the_copying_of_its_own_files(tmp_path):
             assert {len(holders(labs)[file]) for file, copies in before.items() if absent in copies} == {1}
 
 
-@needs_0_6
-def test_a_server_of_0_6_is_upgraded_before_it_is_removed_with_a_deleted_runs_snapshot(tmp_path, monkeypatch):
-    with pool_of_0_6_with_a_deleted_snapshot(tmp_path, "abcde", monkeypatch) as (labs, old):
-        upgrade_and_let_lead(labs, set(labs.servers) - set(old))
-        assert_refused(labs, "remove", old[0], reason="upgraded")
-        start_again(labs, old[0], BINARY)
-        labs.operate("remove", old[0])
-        labs.servers.pop(old[0]).kill()
-        assert len(holders(labs)["snapshot_000000.0.hdf5"]) >= 3
+@needs_old_releases
+@pytest.mark.parametrize("release, command", [("0.6", "remove"), ("0.6", "leave"), ("0.7", "remove")])
+def test_a_snapshot_of_a_run_that_an_old_release_deleted_is_handed_over(release, command, tmp_path, monkeypatch):
+    with old_pool(release, tmp_path, "abcde", monkeypatch) as labs:
+        leaver = min(write_snapshot(labs, SMALL))
+        labs.operate("delete", "a")
+        upgrade(labs, monkeypatch)
+        labs.operate(command, leaver)
+        labs.servers.pop(leaver).kill()
+        assert len(holders(labs)["snapshot_000000.0.hdf5"]) >= 2

@@ -1,4 +1,4 @@
-"""A pool that the previous release founded is upgraded one server at a time, across a change of the servers' protocol."""
+"""A pool that release 0.5 founded is upgraded one server at a time, across a change of the servers' protocol."""
 
 import json
 import shutil
@@ -9,6 +9,7 @@ from support import program
 from support.consortium import Consortium
 from support.program import BINARY, ROOT, driftwell, wait_until
 from support.stored_steps import get_json
+from support.upgrades import kill, leave
 
 PREVIOUS = ROOT / "build/previous/build/bin/driftwell"
 IC = "plummer:n=2000,seed=3"
@@ -21,15 +22,6 @@ pytestmark = pytest.mark.skipif(not PREVIOUS.exists(), reason="tools/build-previ
 def newest_step(labs, run):
     answer = labs.request("a", f"/v1/runs/{run}/status")
     return (answer.status == 200 and json.loads(answer.body)["step"]) or 0
-
-
-def kill(server):
-    server.kill()
-
-
-def leave(server):
-    driftwell("leave", "--dir", server.dir)
-    assert server.wait() == 0
 
 
 @pytest.mark.parametrize("stop", [kill, leave])

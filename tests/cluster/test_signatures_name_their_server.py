@@ -4,15 +4,13 @@ import http.client
 import socket
 import ssl
 
-import pytest
-
 from cluster.test_posing_as_a_host import start_with_https
 from support.agreeable_server import agreeable_server
 from support.consortium import Consortium
 from support.pool import ask
 from support.program import driftwell, wait_until
 from support.signing import authorization
-from support.snapshot_copies import OLD
+from support.upgrades import RELEASES, needs_old_releases
 from support.stored_steps import pool_of
 
 
@@ -41,13 +39,14 @@ def test_a_signed_read_counts_only_on_the_server_to_which_it_was_sent(tmp_path):
         assert ask(labs.servers["a"].url + target, None, None, 30, authorization=stolen).status == 401
 
 
-@pytest.mark.skipif(not OLD.exists(), reason="release 0.6 has not been built")
+@needs_old_releases
 def test_release_0_6_accepts_a_signature_that_names_it(tmp_path):
     with Consortium(tmp_path, "a") as labs:
         with socket.create_server(("", 0)) as probe:
             port = probe.getsockname()[1]
-        driftwell("invite", "--pool", labs.pool, "--lab", "a", "--out", tmp_path / "a.invitation", binary=OLD)
+        old = RELEASES["0.6"]
+        driftwell("invite", "--pool", labs.pool, "--lab", "a", "--out", tmp_path / "a.invitation", binary=old)
         flags = labs.flags("a", tmp_path / "a.invitation")
-        labs.launch("a", [OLD, "server", *flags, "--found", "--listen", f"0.0.0.0:{port}"])
+        labs.launch("a", [old, "server", *flags, "--found", "--listen", f"0.0.0.0:{port}"])
         url = f"https://{labs.host('a')}:{port}"
         wait_until(lambda: "founder" in as_operator(labs, url, "token", check=False).stdout, "the list of tokens")

@@ -10,8 +10,8 @@ from support import program
 from support.consortium import Consortium
 from support.program import BINARY, FAULTY_BINARY, TIMEOUT_S, evolve_digests, json_lines, wait_until
 from support.runs import Runs
-from support.snapshot_copies import OLD, needs_0_6
 from support.stored_steps import alerts_of_faults, get_json, status_of, wait_for_step
+from support.upgrades import needs_old_releases, old_pool
 
 IC = "merger:n=20000,seed=11"
 
@@ -78,14 +78,9 @@ def test_an_honest_pool_passes(flags, start_pool):
     assert alerts_of_faults(runs.get(None, "status")) == []
 
 
-@needs_0_6
+@needs_old_releases
 def test_servers_of_release_0_6_pass_with_hole_substeps(tmp_path, monkeypatch):
-    monkeypatch.setattr(program, "BINARY", OLD)
-    with Consortium(tmp_path, "abc") as labs:
-        for name in "abc":
-            founding = ["--found"] if name == "a" else []
-            labs.launch(name, [OLD, "server", *labs.flags(name, labs.invite(name)), *founding], name)
-        labs.wait_for_members(*"abc")
+    with old_pool("0.6", tmp_path, "abc", monkeypatch) as labs:
         labs.operate("submit", "--ic", "galaxy:n=5000,softening=0.1,black_hole_mass=0.5", "--hole-substeps", 6,
                      "--name", "holes", "--steps", 5, "--keep-every", 1)
         wait_for_step(labs, 5, "holes")

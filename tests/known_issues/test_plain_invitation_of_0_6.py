@@ -4,14 +4,14 @@ from support import program
 from support.consortium import Consortium
 from support.impostor import can_pose_as
 from support.known_issue import known_issue
-from support.snapshot_copies import OLD, needs_0_6
+from support.upgrades import RELEASES, needs_old_releases
 
 
-@needs_0_6
+@needs_old_releases
 def test_an_old_invitation_cannot_pose_as_another_labs_host(tmp_path, monkeypatch):
     with Consortium(tmp_path, "a") as labs:
         with monkeypatch.context() as patch:
-            patch.setattr(program, "BINARY", OLD)
+            patch.setattr(program, "BINARY", RELEASES["0.6"])
             west = labs.invite("west")
         labs.start("a", labs.invite("east"), "--found")
         labs.wait_for_members("a")

@@ -1,4 +1,4 @@
-"""A pool of release 0.6 keeps its runs, pins, tokens, series and snapshots through an upgrade, and guards them then."""
+"""A pool of 0.6 or 0.7 keeps its runs, pins, tokens, series and snapshots through an upgrade, and guards them then."""
 
 import json
 import re
@@ -6,18 +6,18 @@ import re
 import pytest
 
 from support import program
-from support.consortium import Consortium
-from support.program import BINARY, ROOT, wait_until
+from support.program import wait_until
 from support.snapshots import read_hdf5
 from support.stored_steps import get_json
+from support.upgrades import kill, leave, needs_old_releases, old_pool, replace_program, upgrade
 
-OLD = ROOT / "build/previous-0.6/build/bin/driftwell"
 COUNT = 1000
 IC, LIVE_IC = f"plummer:n={COUNT},seed=3", "plummer:n=300,seed=4"
 NAMES = "abcde"
 SNAPSHOTS = 0, 10, 20
+PHYSICS_VERSIONS = {"0.6": 10, "0.7": 11}
 
-pytestmark = pytest.mark.skipif(not OLD.exists(), reason="tools/build-previous.sh has not built release 0.6")
+pytestmark = needs_old_releases
 
 
 def answer_of(labs, path, body=None, token=None):
@@ -61,14 +61,10 @@ def run_with_snapshots(labs, name):
     return run_id
 
 
-@pytest.mark.parametrize("in_turn", [True, False])
-def test_everything_outlasts_the_upgrade_and_a_removal_after_it(in_turn, tmp_path, monkeypatch):
-    monkeypatch.setattr(program, "BINARY", OLD)
-    with Consortium(tmp_path, NAMES[:3]) as labs:
-        for name in NAMES:
-            founding = ["--found"] if name == "a" else []
-            labs.launch(name, [OLD, "server", *labs.flags(name, labs.invite(name)), *founding], name)
-        labs.wait_for_members(*NAMES)
+@pytest.mark.parametrize("release, stop, in_turn", [("0.6", kill, True), ("0.6", kill, False), ("0.7", leave, True),
+                                                    ("0.7", kill, True), ("0.7", kill, False)])
+def test_everything_outlasts_the_upgrade_and_a_removal_after_it(release, stop, in_turn, tmp_path, monkeypatch):
+    with old_pool(release, tmp_path, NAMES, monkeypatch) as labs:
         token, revoked = (labs.operate("token", name).stdout.strip() for name in ("ada", "eve"))
         labs.operate("revoke", "token", "eve")
         deleted, kept = run_with_snapshots(labs, "deleted"), run_with_snapshots(labs, "kept")
@@ -80,26 +76,27 @@ def test_everything_outlasts_the_upgrade_and_a_removal_after_it(in_turn, tmp_pat
         labs.operate("submit", "--name", "live", "--ic", LIVE_IC)
         labs.operate("delete", "deleted")
         wait_until(lambda: step_of(labs, "live") >= 10, "the live run to advance")
-        monkeypatch.undo()
 
         def advance():
             goal = step_of(labs, "live") + 5
             wait_until(lambda: step_of(labs, "live") >= goal, "the live run to go on")
 
-        for name in [] if in_turn else NAMES:
-            labs.servers[name].kill()
-        for name in NAMES:
-            if in_turn:
-                labs.servers[name].kill()
-            labs.launch(name, [BINARY, *labs.servers[name].command[1:]], name)
-            if in_turn:
-                wait_until(lambda: labs.request_succeeds(name, "/v1/runs/live/steps/latest"), f"{name} to rejoin")
+        if in_turn:
+            for name in NAMES[:2]:  # The old servers keep their majority, and the run goes on with them.
+                replace_program(labs, name, stop)
+                wait_until(lambda: "of the servers' protocol" in labs.log(name).read_text(), f"{name} to be refused")
                 advance()
-        labs.wait_for_members(*NAMES)
+        else:
+            for server in labs.servers.values():
+                server.kill()
+        shown = step_of(labs, "live") if in_turn else 10
+        upgrade(labs, monkeypatch, stop)
+        assert step_of(labs, "live") >= shown
         advance()
         labs.operate("pause", "--run", "live")
         live = get_json(labs, "/v1/runs/live/steps/latest")
-        assert live["digest"] == program.evolve_digests(LIVE_IC, live["step"], "--physics-version", 10)[-1]
+        assert live["digest"] == program.evolve_digests(LIVE_IC, live["step"], "--physics-version",
+                                                        PHYSICS_VERSIONS[release])[-1]
 
         holder = next(path.parts[-4] for paths in snapshot_files(labs, deleted, 10).values() for path in paths
                       if path.parts[-4] != "a")
