@@ -103,6 +103,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Explicit roles](explicit-roles.md): how `Member` was broken up, and what a server no longer takes on a peer's word.
 - [Starting etcd](starting-etcd.md) (replaced): one voter's head start saved seconds.
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
+- [Wire version 14](wire-version-14.md): why a pool stands still during its upgrade to 0.8, and which second paths went.
 
 ## Runs and replays
 
@@ -241,7 +242,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A plain invitation of release 0.6 or older stays valid for almost any host](bug-old-invitations-pose-as-hosts.md)
 - [A signed read, upload or `trust-disks` counts once on each server](bug-signature-counts-on-each-server.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
-- [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
 - [A branch on a new grid lists its parent's file as the snapshot of its first step (open)](bug-branch-lists-a-snapshot-of-another-grid.md)
 - [A submitter who brings back a replaced run raises an alert for the whole pool (open)](bug-submitters-recovered-run-raises-an-alert.md)

@@ -31,15 +31,11 @@ function askForToken(complaint) {
   return new Promise((resolve) => door.addEventListener('close', resolve, {once: true}));
 }
 
-// The steps at which the run and its ancestors have left their parents. A server of release 0.6 does not list them.
-const branchingsOf = (run) => run?.branch_steps ??
-  (run?.parent ? [run.parent.step, ...branchingsOf(runs.find(({id}) => id === run.parent.id))] : []);
-
 // `what` names the run and the step for which the commits were fetched.
 function plot(fetched, what) {
   commits = fetched.filter((commit) => 'energy' in commit);  // A branch's first step may have none.
   plotted = what;
-  showHistory(commits, status?.run?.units, branchingsOf(status?.run));
+  showHistory(commits, status?.run?.units, status?.run?.branch_steps ?? []);
 }
 
 function show(news) {

@@ -71,6 +71,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The end of a track went backward](tracks-went-backward.md)
 - [Visitors could keep a pin out for minutes](visitors-keep-pins-out.md)
 - [A kept step that a status had listed got a 410](waiting-run-thinned.md)
+- [Uploads and kept steps could go before the run had waited for room](room-was-made-before-the-run-had-waited.md)
 
 ## Hostile members and revocations
 
@@ -158,6 +159,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Old disks and elections
 
+- [`trust-disks` succeeded in a healthy pool](trust-disks-succeeded-in-a-healthy-pool.md)
 - [A step was shown while its commit was on one machine only](commit-on-one-machine.md)
 - [One crash during a wave of joins stopped the pool](crash-during-a-wave-of-joins.md)
 - [One damaged invitation kept the whole pool down](damaged-invitation-kept-the-pool-down.md)
@@ -658,6 +660,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [Early in an upgrade from 0.6, `leave` was refused for an upgraded server with a deleted run's snapshot](leave-was-refused-early-in-an-upgrade.md)
 - [One command of a newer program left a pool dead after its upgrade](new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](no-test-of-an-upgrade.md)
 - [The upgrade from version 0.1 dropped kept steps](upgrade-drops-kept-steps.md)

@@ -178,9 +178,6 @@ void revoke_token(RemotePool& pool, const Options& options) {
   if (!is_known()) editor.catch_up();
   if (!is_known()) throw InputError("there is no token named {}", options.name);
   const pb::Command::Note note = announce(pool, editor, pb::AccessRecord::TOKEN, options, editor.members());
-  pb::Command release_pins;  // A leader of release 0.6 does not do this by itself.
-  release_pins.mutable_unpin()->set_owner(options.name);
-  pool.command(release_pins);
   editor.catch_up();  // The first list of members may have been old.
   tell_all_or_wait(editor, note, former_members(pool.config()));
 }

@@ -175,7 +175,7 @@ void Rpc::take_request(const Arrival& arrival) {
 
   const auto handler = handlers_.find(frame.method());
   if (++working_for_[request.from] > kMaxOpenCallsPerCaller) return respond(key, nullptr, "it has too many open calls");
-  if (handler == handlers_.end()) return respond(key, nullptr, kUnknownMethod);
+  if (handler == handlers_.end()) return respond(key, nullptr, "it does not serve that method");
   try {
     handler->second(request, responder_for(key));
   } catch (const Error& error) {

@@ -57,9 +57,6 @@ struct CallOptions {
   bool dial = false;  // Call directly, even without a link, unless the overlay knows that the link is broken.
 };
 
-// The error of a call to a server that has no handler for it, as one of an earlier release may not.
-constexpr const char* kUnknownMethod = "it does not serve that method";
-
 struct CallResult {
   enum class Status {
     ok,

@@ -371,7 +371,7 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
   struct Source {
     const Particles* particles = nullptr;
     const Bytes* packed = nullptr;
-    std::optional<uint64_t> sum;
+    uint64_t sum = 0;
   };
   for (auto& [id, slice] : slices_) {
     slice.stepper.forget_arrivals();
@@ -388,8 +388,7 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
       const bool is_own = std::binary_search(layout.owned.begin(), layout.owned.end(), transfer.range());
       if (!is_own) throw DataError("migrants came for a slice of another server");
       const Route route{transfer.range(), transfer.source_slice()};
-      Source source{.packed = &transfer.particles()};
-      if (transfer.has_sum()) source.sum = transfer.sum();
+      const Source source{.packed = &transfer.particles(), .sum = transfer.sum()};
       // Of two on one route, an early pass may have had the other.
       if (!sources.try_emplace(route, source).second) pass_.reset();
     }
@@ -407,7 +406,7 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     for (auto next = sources.lower_bound({range, 0}); next != sources.end() && next->first.first == range; ++next) {
       const size_t before = arrivals.size();
       next->second.packed ? arrivals.append(unpack(*next->second.packed)) : arrivals.append(*next->second.particles);
-      expected_sum += next->second.sum ? *next->second.sum : tally(arrivals, before, arrivals.size()).state.low;
+      expected_sum += next->second.sum;
       if (arrived_.contains(next->first)) continue;
       latecomers[i].push_back({i, static_cast<uint32_t>(slice.stepper.particles().size() + before),
                                static_cast<uint32_t>(arrivals.size() - before)});

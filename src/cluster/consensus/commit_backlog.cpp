@@ -17,7 +17,7 @@ uint64_t end_in(const MetadataLog::HistoryEnds& ends, RunId run) { return ends.c
 // Runs may change faster than they are fetched, so no server has to fetch more blocks than there are.
 std::map<uint64_t, const RunEntries*> blocks_to_fetch(const MetadataLog& metadata, const pb::NodeStatus& status) {
   std::map<uint64_t, const RunEntries*> blocks = runs_by_block(metadata.config());
-  if (!status.has_fetched_run_blocks() || status.fetched_run_blocks() >= blocks.size()) return {};
+  if (status.fetched_run_blocks() >= blocks.size()) return {};
   for (const uint64_t block : status.run_blocks()) blocks.erase(block);
   return blocks;
 }

@@ -93,11 +93,8 @@ void IdCheck::ask(ServerId server, const pb::IdRequest& request, std::function<v
       .lane = Lane::background, .timeout = kLongestWaitForAPage, .max_silence = 2 * context_.suspicion_timeout};
   const auto read = [this, server, count = request.count(), take = std::move(take)](const net::CallResult& result) {
     pb::IdPage page;
-    if (result.error == net::kUnknownMethod) {
-      // It runs release 0.6, and a pool must take files while it is being upgraded.
-      holders_.at(server).page_starts.clear();
-    } else if (result.status != net::CallResult::Status::ok || !page.ParseFromString(*result.body) ||
-               std::cmp_not_equal(page.rises_size(), count)) {
+    if (result.status != net::CallResult::Status::ok || !page.ParseFromString(*result.body) ||
+        std::cmp_not_equal(page.rises_size(), count)) {
       return finish(
           Setback{Setback::Kind::passing, "a server has not listed the IDs of the first step: " + result.error});
     }

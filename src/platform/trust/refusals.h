@@ -1,5 +1,5 @@
 // A pool that was founded twice takes the members of the first founding for strangers, and they must not believe it.
-// So the refusal of a link names its founding. It does so at the start of its text, whose end older releases read.
+// So the refusal of a link names its founding.
 #pragma once
 
 #include <fmt/format.h>

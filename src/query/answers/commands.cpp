@@ -151,7 +151,7 @@ std::shared_ptr<const pb::Reply> Commands::status(RunId run, Duration max_age) {
     command.set_status(true);
     command.set_run(run);
     pb::Reply reply = send(command);
-    if ((reply.described_run() != 0 ? reply.described_run() : reply.run()) != run) forget_work(reply);
+    if (reply.described_run() != run) forget_work(reply);
     return reply;
   });
 }

@@ -52,7 +52,7 @@ ManyPotentials::ManyPotentials(StepReader& reader) : reader_(reader) {
       asked.push_back(reader.begin_field_of(slices_[outlines_.size() + asked.size()], {}, pb::FieldAt::OUTLINE));
     const Sums sums = asked.front()();
     asked.pop_front();
-    outlines_.push_back(sums.words.empty() ? std::nullopt : std::optional(SliceOutline(sums)));
+    outlines_.emplace_back(sums);
   }
 }
 
@@ -61,15 +61,14 @@ std::vector<size_t> ManyPotentials::add_far_slices(const Particles& targets, Gro
   const Physics& physics = reader_.physics();
   const GridBox box = box_of(targets, group);
   double depth = 0;
-  for (const auto& outline : outlines_) depth += outline ? outline->least_depth(physics, box) : 0;
+  for (const SliceOutline& outline : outlines_) depth += outline.least_depth(physics, box);
 
   Particles world;
   for (const uint32_t i : group)
     world.push_back({.id = world.size(), .type = targets.type[i], .position = targets.get(i).position});
   std::vector<size_t> near;
   for (size_t slice = 0; slice < outlines_.size(); ++slice) {
-    const std::optional<SliceOutline>& outline = outlines_[slice];
-    if (!outline || !outline->stand_in(physics, box, depth, world)) near.push_back(slice);
+    if (!outlines_[slice].stand_in(physics, box, depth, world)) near.push_back(slice);
   }
   if (world.size() == group.size()) return near;
   std::vector<uint32_t> tracers(group.size());

@@ -2,7 +2,6 @@
 // number. Each particle goes only to the holders of the slices near it, and the outlines of all others act on it here.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "gravity/force_pass.h"
@@ -27,7 +26,7 @@ class ManyPotentials {
 
   StepReader& reader_;
   std::vector<SliceId> slices_;
-  std::vector<std::optional<SliceOutline>> outlines_;  // A holder of release 0.6 gives none.
+  std::vector<SliceOutline> outlines_;
 };
 
 }  // namespace driftwell

@@ -116,12 +116,7 @@ bool SnapshotCensus::add_those_missed(const SnapshotCensus& earlier) {
   return has_missed;
 }
 
-bool needs_no_listing_to_count(const PoolView& view) {
-  const auto& members = view.config->members();
-  return view.config->deletions().empty() && std::ranges::all_of(members, [&](const pb::MemberEntry& member) {
-           return member.server().software() == members[0].server().software();
-         });
-}
+bool needs_no_listing_to_count(const PoolView& view) { return view.config->deletions().empty(); }
 
 void SnapshotLook::add(const PoolView& view, const SnapshotListing& listing) {
   const bool is_deleted = view.run().id() == 0;

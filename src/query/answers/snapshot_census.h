@@ -30,7 +30,7 @@ struct SnapshotCensus {
   bool operator==(const SnapshotCensus&) const = default;
 };
 
-// Whether the configuration alone shows which snapshots there are, and every later leader will count its own.
+// Whether the configuration alone shows which snapshots there are.
 bool needs_no_listing_to_count(const PoolView& view);
 
 // What one look at all runs has found, beside the census that was noted before it.

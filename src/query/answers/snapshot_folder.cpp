@@ -113,7 +113,6 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
       run_serially([&] {
         if (task.lists_runs()) {
           for (const RunId run : runs_with_folders()) files.add_runs(run);
-          files.add_files()->set_server(pool_.watch.view()->self);  // It sets this answer apart from one of 0.6.
         } else if (task.list()) {
           files = list_files(task);
         } else if (!task.piece_of().empty()) {

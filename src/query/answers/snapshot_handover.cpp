@@ -159,17 +159,17 @@ class HeirChoice {
 
 // No listing shows a small snapshot of which two such servers have all copies. Nor does the census have it, if version
 // 0.6 deleted its run.
-std::string doubt_about_unlisted_partners(ServerId server, const Unlisted& unlisted, const pb::ClusterConfig& config) {
+std::string doubt_about_unlisted_partners(ServerId server, const std::set<ServerId>& silent,
+                                          const pb::ClusterConfig& config) {
   const std::set<uint64_t> unsettled = ids_in_note(config, kUnsettledServersNote);
   for (const ServerId id : partners_of(server, config)) {
     const pb::MemberEntry* partner = find_member(config, id);
-    const bool is_too_old = unlisted.too_old.contains(id);
-    if (partner && !is_too_old && !unlisted.silent.contains(id)) continue;
+    if (partner && !silent.contains(id)) continue;
     const bool has_gone = !partner || (partner->departure().has_ended() && partner->departure().has_order());
-    if (has_gone && !is_too_old && !unsettled.contains(id)) continue;
+    if (has_gone && !unsettled.contains(id)) continue;
     if (!partner) return "it and a server that was removed may have all copies of a deleted run's snapshot";
-    return fmt::format("it and {}, which {}, may have all copies of a deleted run's snapshot", partner->server().name(),
-                       is_too_old ? "must be upgraded before it can list them" : "is absent too");
+    return fmt::format("it and {}, which is absent too, may have all copies of a deleted run's snapshot",
+                       partner->server().name());
   }
   return "";
 }
@@ -355,7 +355,6 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   const ViewPtr view = pool_.watch.view();
   const Leaver& leaver = progress.leaver;
   const Places staying = places_of_stayers(*view);
-  // A server of version 0.6 lists no deleted run, and must still be able to leave for its upgrade.
   const bool must_be_sure = leaver.for_good || leaver.is_down;
   bool has_failed_to_list = false;
   bool is_unlisted = false;
@@ -382,12 +381,9 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     is_unlisted = true;
     if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
-  const Unlisted unlisted = list_every_run(pool_.engine, *view, take);
-  progress.has_too_old_servers = !unlisted.too_old.empty();
-  const bool is_too_old = unlisted.too_old.contains(leaver.id);
-  const bool hides_deleted_runs =
-      !view->config->deletions().empty() && (is_too_old || unlisted.silent.contains(leaver.id));
-  has_failed_to_list |= hides_deleted_runs && !is_too_old && !leaver.is_down;
+  const std::set<ServerId> silent = list_every_run(pool_.engine, *view, take);
+  const bool hides_deleted_runs = !view->config->deletions().empty() && silent.contains(leaver.id);
+  has_failed_to_list |= hides_deleted_runs && !leaver.is_down;
   if (has_failed_to_list) {
     progress.to_copy.clear();
     progress.next_try = pool_.watch.now() + kAfterFailure;
@@ -399,22 +395,21 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   if (!progress.to_copy.empty() || !add_to_note(kOwingRunsNote, owing)) return;
   if (lack.empty() && is_unlisted) lack = doubt_about_lone_receipts(seen);
   if (lack.empty() && must_be_sure && hides_deleted_runs) {
-    lack = is_too_old ? "it must be upgraded before it can hand over the snapshots of deleted runs"
-                      : doubt_about_unlisted_partners(leaver.id, unlisted, *view->config);
+    lack = doubt_about_unlisted_partners(leaver.id, silent, *view->config);
   }
-  if (lack.empty() && must_be_sure && unlisted.silent.contains(leaver.id) && seen.has_missed_a_snapshot()) {
+  if (lack.empty() && must_be_sure && silent.contains(leaver.id) && seen.has_missed_a_snapshot()) {
     lack =
         "it may have the last copy of a file of a deleted run's snapshot, which is not whole on the servers that "
         "answer";
   }
   // Another silent server may still have a file of such a snapshot.
-  if (lack.empty() && unlisted.silent.size() == unlisted.silent.count(leaver.id)) note_taken_away(taken_away);
+  if (lack.empty() && silent.size() == silent.count(leaver.id)) note_taken_away(taken_away);
   // It may go in spite of a lack, by force.
-  if (hides_deleted_runs && (is_too_old || !lack.empty())) add_to_note(kUnsettledServersNote, {leaver.id});
+  if (hides_deleted_runs && !lack.empty()) add_to_note(kUnsettledServersNote, {leaver.id});
   finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
 }
 
-void SnapshotHandover::settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking,
+void SnapshotHandover::settle(const PoolView& view, const std::set<ServerId>& silent, const std::set<RunId>& lacking,
                               const std::set<RunId>& left_unmended) {
   add_to_note(kOwingRunsNote, left_unmended);
   const auto is_departing = [](const pb::MemberEntry& member) {
@@ -422,7 +417,7 @@ void SnapshotHandover::settle(const PoolView& view, const Unlisted& unlisted, co
   };
   if (std::ranges::any_of(view.config->members(), is_departing)) return;
   const std::set<ServerId> members = members_of(view);
-  const auto is_unlisted = [&](ServerId id) { return unlisted.silent.contains(id) || unlisted.too_old.contains(id); };
+  const auto is_unlisted = [&](ServerId id) { return silent.contains(id); };
   const auto keep_only = [&](const char* key, const std::function<bool(uint64_t)>& stays) {
     std::set<uint64_t> ids = ids_in_note(*pool_.watch.view()->config, key);
     if (std::erase_if(ids, std::not_fn(stays)) > 0) commit_note(key, note_of_ids(ids));
@@ -443,12 +438,7 @@ void SnapshotHandover::copy_batch(Progress& progress) {
   for (; !copies.empty(); copies.pop_back()) {
     const ServerId heir = choice.for_departure(copies.back(), staying, progress.failures);
     if (heir == 0) {
-      const bool needs_upgrades = progress.has_too_old_servers && !find_run(*view->config, run);
-      return finish(
-          progress,
-          Handover::lacking(needs_upgrades
-                                ? "more servers must be upgraded before they can take its snapshots of deleted runs"
-                                : "no other server could take its files of snapshots"));
+      return finish(progress, Handover::lacking("no other server could take its files of snapshots"));
     }
     if (is_full(batches[heir])) break;
     *batches[heir].add_inherit() = std::move(copies.back().source);

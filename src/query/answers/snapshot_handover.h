@@ -74,7 +74,7 @@ class SnapshotHandover {
   // Ends what departures have left unsettled, as far as a look that began with this view allows. `lacking` has the runs
   // of which it missed a snapshot, and `left_unmended` those of them that the leader is about to stop mending. For the
   // same thread.
-  void settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking,
+  void settle(const PoolView& view, const std::set<ServerId>& silent, const std::set<RunId>& lacking,
               const std::set<RunId>& left_unmended);
 
  private:
@@ -83,7 +83,6 @@ class SnapshotHandover {
     std::map<RunId, std::vector<WantedCopy>> to_copy;  // No list is empty.
     std::map<ServerId, int> failures;                  // Of each heir that was tried.
     int silences = 0;
-    bool has_too_old_servers = false;
     Instant next_try{};
     Handover verdict;  // Guarded by the mutex. Only `advance` uses the rest.
   };

@@ -261,15 +261,15 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   std::set<RunId> lacking;
   std::vector<std::tuple<RunId, SnapshotListing, std::vector<ListedFile>>> short_of_copies;
   SnapshotLook look(SnapshotCensus::noted_in(*view.config));
-  const Unlisted unlisted =
+  const std::set<ServerId> silent =
       list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
         std::vector<ListedFile> files = look_at_run(of_run, listing);
         if (!files.empty()) short_of_copies.emplace_back(of_run.selected, listing, std::move(files));
         look.add(of_run, listing);
         if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) lacking.insert(of_run.selected);
       });
-  handover_.note_silent(unlisted.silent);
-  const std::set<ServerId> expected = handover_.expected_back(unlisted.silent);
+  handover_.note_silent(silent);
+  const std::set<ServerId> expected = handover_.expected_back(silent);
   const bool are_copies_away = look.are_other_copies_on(expected);
   for (auto& [run, listing, files] : short_of_copies) {
     if (are_copies_away) last_seen_[run].excuse_lone_copies(listing, expected, files);
@@ -281,15 +281,13 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   std::set<RunId> left_unmended = lacking;
   std::erase_if(left_unmended,
                 [&](RunId run) { return !is_mending_snapshots(*view.config, run) || mending_[run].is_under_way(); });
-  handover_.settle(view, unlisted, lacking, left_unmended);
+  handover_.settle(view, silent, lacking, left_unmended);
   report_losses(view);
   report_final_losses(view, look);
   const bool are_copies_refused = handover_.take_refusals();
   if (!has_more_to_copy && are_copies_refused != has_refused_copies(*view.config))
     write_note(kRefusedCopiesNote, are_copies_refused ? "1" : "");
-  std::set<ServerId> unheard = unlisted.silent;
-  unheard.insert(unlisted.too_old.begin(), unlisted.too_old.end());
-  handover_.note_census(look.census(view, unheard));
+  handover_.note_census(look.census(view, silent));
 }
 
 // The whole snapshot is written again, since a replay divides the particles in another way.

@@ -26,18 +26,11 @@ pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net:
   return parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
 }
 
-std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, Unlisted& unlisted) {
+std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, std::set<ServerId>& silent) {
   pb::SnapshotTask task;
   task.set_lists_runs(true);
-  // To a server of version 0.6 this is a question about a step that has no files.
-  task.mutable_version()->set_run(view.config->runs().empty() ? 0 : view.config->runs(0).id());
-  task.mutable_version()->set_step(UINT64_MAX);
-  task.set_lists_one_step(true);
   const pb::SnapshotFiles listed =
-      ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, unlisted.silent);
-  unlisted.too_old = members_of(view);
-  for (const ServerId server : unlisted.silent) unlisted.too_old.erase(server);
-  for (const ListedFile& mark : listed.files()) unlisted.too_old.erase(mark.server());
+      ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, silent);
   return {listed.runs().begin(), listed.runs().end()};
 }
 
@@ -71,29 +64,28 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   return listing;
 }
 
-Unlisted list_every_run(EngineClient& engine, const PoolView& view,
-                        const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
-  Unlisted unlisted;
-  // Deleted runs come last, because a server of version 0.6 refuses to list them, and then counts as silent.
+std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
+                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
+  std::set<ServerId> silent;
   std::vector<RunId> runs;
   for (const pb::Run& run : view.config->runs()) {
     if (has_snapshots(run) && !run.has_replay()) runs.push_back(run.id());
   }
-  for (const RunId run : runs_with_folders(engine, view, unlisted)) {
+  for (const RunId run : runs_with_folders(engine, view, silent)) {
     const pb::Run* known = find_run(*view.config, run);
     if (run != 0 && (!known || !has_snapshots(*known))) runs.push_back(run);
   }
   for (const RunId run : runs) {
     const PoolView of_run = view.for_run(run);
     SnapshotListing listing =
-        ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, unlisted.silent);
+        ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, silent);
     std::erase_if(listing.files, [&](const auto& entry) {
       return of_run.run().id() != 0 && writer_of(of_run, entry.first).id() != run;
     });
-    unlisted.silent = listing.silent;
+    silent = listing.silent;
     take(of_run, listing);
   }
-  return unlisted;
+  return silent;
 }
 
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {

@@ -19,17 +19,11 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
                               std::optional<Step> only_step, ListingPurpose purpose = ListingPurpose::answer,
                               const std::set<ServerId>& silent = {});
 
-// The members that have not said all that they have.
-struct Unlisted {
-  std::set<ServerId> silent;
-  std::set<ServerId> too_old;  // Version 0.6 neither lists nor takes the files of a deleted run.
-};
-
 // Calls `take` for each run that has had a schedule, and for each deleted one of which a member has a folder. The view
 // selects that run, and the listing has only the files that it has written itself. A silent server is waited for only
-// once.
-Unlisted list_every_run(EngineClient& engine, const PoolView& view,
-                        const std::function<void(const PoolView&, const SnapshotListing&)>& take);
+// once. Returns the silent ones.
+std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
+                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take);
 
 // `whole_snapshot` for that step of the selected run.
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files);

@@ -329,7 +329,7 @@ std::optional<pb::SeriesRows> SeriesKeeper::call(ServerId server, SeriesId id, c
       pool_.engine.call(server, pb::METHOD_SERIES_ROWS, share(request.SerializeAsString()), kCallTimeout, never);
   if (!response) return std::nullopt;
   auto rows = parse<pb::SeriesRows>(*response);
-  if (rows.has_order() && rows.order() != orders_.find(id).state.order()) return std::nullopt;
+  if (rows.order() != orders_.find(id).state.order()) return std::nullopt;
   return rows;
 } catch (const Error&) {
   return std::nullopt;

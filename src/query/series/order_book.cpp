@@ -187,13 +187,11 @@ void OrderBook::take_deletions(const pb::SeriesOrders& message) {
   }
 }
 
-// `sender` has the orders that name no server, as those of release 0.6 do not.
-void OrderBook::take_all(const pb::SeriesOrders& answers, ServerId sender) {
+void OrderBook::take_all(const pb::SeriesOrders& answers) {
   for (const pb::SeriesOrder& order : answers.orders()) {
     if (take(order) || is_covered_by(*deletions(), order.state())) continue;
-    const ServerId server = order.server() != 0 ? order.server() : sender;
-    if (server == 0) throw HttpError(503, "a series has not reached this server yet");
-    fetch(order.state().id(), server);
+    if (order.server() == 0) throw HttpError(503, "a series has not reached this server yet");
+    fetch(order.state().id(), order.server());
   }
 }
 
@@ -298,7 +296,7 @@ bool OrderBook::compare_with(ServerId other) {
   const pb::SeriesOrders theirs = ask_one(question, other);
   if (theirs.summary() == question.summary()) return true;
   take_deletions(theirs);
-  take_all(theirs, other);
+  take_all(theirs);
   bool has_all = true;
   if (const Deletions own = deletions(); own->until_serial() > theirs.deletions_until()) {
     pb::SeriesOrders news;
@@ -360,7 +358,7 @@ SeriesOrder OrderBook::look_up(SeriesId id) try {
   const pb::SeriesOrders answers = ask_majority(question);
   for (const uint64_t serial : answers.serials_taken()) note_serial(serial);
   take_deletions(answers);
-  take_all(answers, 0);
+  take_all(answers);
   for (const pb::SeriesOrder& order : answers.orders()) {
     if (!take(order) && !is_covered_by(*deletions(), order.state()))
       throw HttpError(503, "the series has not reached this server yet");
@@ -376,7 +374,7 @@ pb::SeriesOrders OrderBook::catch_up() try {
   question.add_serials_taken(serial_taken_);
   pb::SeriesOrders answers = ask_majority(question);
   take_deletions(answers);
-  take_all(answers, 0);
+  take_all(answers);
   return answers;
 } catch (const DiskError& error) {
   throw HttpError(503, "this server cannot store the series now: {}", error.what());
@@ -401,11 +399,8 @@ State OrderBook::admit(const pb::SeriesDefinition& series, const SeriesOrder& ea
   pb::SeriesOrders question;
   *question.mutable_to_admit() = to_wire(state, &series);
   question.mutable_to_admit()->set_follows_serial(earlier.state.serial());
-  pb::SeriesOrders answer = ask_one(question, pool_.watch.trusted_view()->leader);
-  if (answer.refusal_status() == 0 && !answer.has_to_admit()) {
-    // A leader of release 0.6 admits nothing, so this server does.
-    answer = decide(question);
-  }
+  const pb::SeriesOrders answer = ask_one(question, pool_.watch.trusted_view()->leader);
+  if (answer.refusal_status() == 0 && !answer.has_to_admit()) throw HttpError(503, "the leader has not decided on it");
   if (answer.refusal_status() == 0) return answer.to_admit().state();
   throw HttpError(static_cast<int>(std::clamp(answer.refusal_status(), 400U, 503U)), "{}", answer.refusal());
 }

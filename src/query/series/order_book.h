@@ -61,7 +61,7 @@ class OrderBook {
   void load();
   bool take(const pb::SeriesOrder& order, bool is_on_disk = false);
   void take_deletions(const pb::SeriesOrders& message);
-  void take_all(const pb::SeriesOrders& answers, ServerId sender);
+  void take_all(const pb::SeriesOrders& answers);
   void drop(SeriesId id);
   void scrub();
   void sum_up_deletions();
