@@ -4,6 +4,7 @@
 
 #include "query/answers/answer_exchange.h"
 #include "query/answers/answers.h"
+#include "query/answers/cache_key.h"
 #include "query/answers/embedded.h"
 #include "query/answers/files.h"
 #include "query/answers/mass_models.h"
@@ -43,8 +44,6 @@ uint64_t particles_in_later_scan(const QueryConfig& config) {
 
 std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
-  key.put(reader.pool().run);  // Not the run that computed the step: an answer may read other steps too.
-  key.put(reader.step());
   key.put_bytes(reader.standing().why());  // The body carries the mark too.
   key.put_bytes(request.path.substr(request.path.rfind('/')));
   key.put_bytes(request.body);
@@ -52,7 +51,7 @@ std::string key_of(const StepReader& reader, const HttpRequest& request) {
     key.put_bytes(name);
     key.put_bytes(value);
   }
-  return key.take();
+  return cache_key(reader, key.take());
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class AnswerExchange {
 
   AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClient& engine, uint64_t memory_bytes);
 
-  // Blocks. `question` must name the run, the step and all that is asked. With Scope::pool, `make` may not give a
+  // Blocks. `question` is a `cache_key` with all that is asked. With Scope::pool, `make` may not give a
   // stream. Equal requests to this server share a failure too, except a 429, which may be about another token's limits.
   HttpResponse get(const std::string& question, Scope scope, Cancellation& cancellation,
                    const std::function<HttpResponse()>& make);

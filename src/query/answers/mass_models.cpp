@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "dynamics/grid_choice.h"
+#include "query/answers/cache_key.h"
 #include "query/answers/samples.h"
 #include "query/holder/smooth_potential.h"
 #include "store/wire.h"
@@ -226,7 +227,7 @@ std::shared_ptr<const pb::MassModel> MassModels::get(StepReader& reader, const p
   // The model of all space comes first, so that a particle has the same potential in every query.
   const Grid& grid = reader.physics().grid;
   for (const GridBox& region : {bounds_of({}, grid), bounds_of(selection, grid)}) {
-    const std::string key = fmt::format("{} {} {} {}", reader.run().id(), reader.step().value, region.low, region.high);
+    const std::string key = cache_key(reader, fmt::format("{} {}", region.low, region.high));
     const auto fitted = memo_.get(key, kRememberedFor, [&] {
       Fitted made;
       made.roughness = fit(reader, region, made.model);

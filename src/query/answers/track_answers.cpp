@@ -10,6 +10,7 @@
 #include "dynamics/motion.h"
 #include "dynamics/serial_run.h"
 #include "query/answers/answers.h"
+#include "query/answers/cache_key.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/samples.h"
 #include "query/holder/fields.h"
@@ -99,7 +100,7 @@ std::vector<Particles> pick_one_by_one(const PoolAccess& pool, Room& room, Track
       return std::move(StepReader::pick_all({&reader, 1}, selection).front());
     };
     try {
-      const std::string key = fmt::format("{} {} {} {}", pool.run, step, selection_key, asker.user);
+      const std::string key = cache_key(pool, {step}, fmt::format("{} {}", selection_key, asker.user));
       found.push_back(*pieces.memo.get(key, kTrackPiecesLast, pick));
     } catch (const StepIsOwed& owed) {
       pool.commands.keep_askable(owed.key, asker.user, true);  // It must stay owed until it has its turn.

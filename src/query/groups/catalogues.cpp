@@ -1,11 +1,11 @@
 #include "query/groups/catalogues.h"
+#include "query/answers/cache_key.h"
 
 #include <spdlog/spdlog.h>
 
 #include <numeric>
 #include <utility>
 
-#include "cluster/catalog/bars.h"
 #include "query/answers/samples.h"
 
 namespace driftwell {
@@ -33,10 +33,8 @@ constexpr double kCountThatMatters = 0.03;  // Of the particles in groups. Some 
 constexpr double kLeastOfANucleus = 0.02;   // Of its galaxy's first mass. A clump of debris has less.
 constexpr int kVotesOfAMerger = 3;          // Of a group's 48 tracers.
 
-// Nothing checks another server's part in a catalogue, so none is used across a revocation or a failed audit.
 std::string key_of(const StepReader& reader, Step reference_step) {
-  return fmt::format("{} {} {} {}", reader.pool().run, reader.step().value, reference_step.value,
-                     distrust_checksum(*reader.pool().watch.view()->config));
+  return cache_key(reader, std::to_string(reference_step.value));
 }
 
 StepReader open_reference(const StepReader& reader, std::optional<uint64_t> step) {
