@@ -656,4 +656,5 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
   - In `test_answers_during_an_upgrade.py` an upgraded server among old ones must give a 503, and afterwards all must answer as a pool that was never old.
   - `test_series_through_an_upgrade.py` checks the rows and files of all three keepers, where it checked one.
   - An old server can no longer be removed by an upgraded leader. `test_last_copies_of_snapshots.py` removes or drains its holder after the upgrade, and demands two copies on the servers that stay. The old test counted three, of which one lay unused on a server that was still old. This also replaces `test_leave_during_an_upgrade.py`.
+  - `leave --dir` must succeed while the old servers keep their majority. After that a server of 0.7 may report that it could not hand over, as it must, and still has to exit with 0.
   - `TakesMigrantsThatAnOlderVersionHasNotSummed` went with its path.

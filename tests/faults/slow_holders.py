@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Slows and pauses the servers of a run that is large enough for sorted steps and hedged queries, and checks the answers.
+"""Slows and pauses the servers of a run large enough for sorted steps and hedged queries, and checks the answers.
 
 Visitors stay on steps that were once the latest. Each answer must equal NumPy's on the same step from `evolve`, and
 scheduled snapshots must be whole while a lab is down. It needs root, and exits with 1 if anything was wrong.

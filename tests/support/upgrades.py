@@ -35,6 +35,13 @@ def leave(server):
     assert server.wait() == 0
 
 
+def leave_without_a_majority(server):
+    """A server of 0.7 says so if too few old ones are left to take over from it."""
+    done = driftwell("leave", "--dir", server.dir, check=False)
+    assert done.returncode == 0 or "has stopped without a whole handover" in done.stderr, done.stderr
+    assert server.wait() == 0
+
+
 def replace_program(labs, name, stop=leave):
     stop(labs.servers[name])
     labs.launch(name, [BINARY, *labs.servers[name].command[1:]], name)
@@ -43,9 +50,11 @@ def replace_program(labs, name, stop=leave):
 def upgrade(labs, monkeypatch, stop=leave):
     """Upgrades each server that is still old, one after another, and waits until all have caught up."""
     monkeypatch.setattr(program, "BINARY", BINARY)
-    for name, server in list(labs.servers.items()):
-        if server.command[0] != str(BINARY):
-            replace_program(labs, name, stop)
+    old = [name for name, server in labs.servers.items() if server.command[0] != str(BINARY)]
+    while old:
+        name = old.pop(0)
+        keeps_majority = 2 * len(old) > len(labs.servers)
+        replace_program(labs, name, leave_without_a_majority if stop is leave and not keeps_majority else stop)
     for name in labs.servers:
         wait_until(lambda: labs.request_succeeds(name, "/v1/runs?current=1"), f"{name} to catch up")
     labs.wait_for_members(*labs.servers)
