@@ -11,6 +11,6 @@
 A second look, at the code of 0.6, found no way to see such a copy. Its three tasks that touch stored snapshots (`list_files`, `give_piece` and `inherit`) all refuse a run that the configuration does not list,
 and listing the run again would bring a deleted run back (P145). So with one upgraded server left, `leave` cannot both succeed and keep P149.
 
-**The fix.** [Release 0.8 has a new wire version](../wire-version-14.md), so no pool mixes it with 0.6, and the refusal is deleted. An upgrade needs only `leave --dir`, which works on old servers whether or not they have a majority.
+**The fix.** [Release 0.8 has a new wire version](../wire-version-14.md), so no pool mixes it with 0.6, and the refusal is deleted. An upgrade needs only `leave --dir`, which stops an old server in any case. Once the old ones lack a majority it reports that nothing was handed over, as the changelog says.
 
 **The test.** `test_a_snapshot_of_a_run_that_an_old_release_deleted_is_handed_over`.
