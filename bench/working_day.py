@@ -1,23 +1,24 @@
 #!/usr/bin/python3
 """Plays the working day: a galaxy merger on unequal, distant and failing servers, while researchers query it.
 
-    working_day.py local --bare-program OLD       the whole day on this machine, best as root
+    working_day.py local --bare-program OLD       the whole day on this machine, as root
 
 On real machines, `prepare` makes a folder that is copied to all of them. Each server's machine then runs `server`, one
 more machine runs `client`, and `schedule` prints what must be done to them from outside. `report` sums up their logs.
 
-docs/concepts/performance.md defines the day. The last line is `steps_per_hour N`, and is printed only if every check
-passed.
+docs/concepts/performance.md defines the day. The output ends with a summary. Its last line is `steps_per_hour N`, and is
+printed only if every check passed.
 """
 
 import argparse
 import json
+import os
 import random
 import subprocess
 import sys
 from pathlib import Path
 
-from day import client, local, plan, server
+from day import client, local, network, plan, server
 from day.report import Report
 from pool_client import PoolError
 from researchers import RESEARCHERS
@@ -33,23 +34,35 @@ def program_path(text):
     return absolute(text)
 
 
+def above_zero(kind):
+    def number(text):
+        if not kind(text) > 0:
+            raise argparse.ArgumentTypeError(f"{text} is not above zero")
+        return kind(text)
+
+    return number
+
+
 def add_plan_options(parser):
     group = parser.add_argument_group("the day")
     group.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
-    group.add_argument("--seconds", type=float, default=600)
+    group.add_argument("--seconds", type=above_zero(float), default=600)
     group.add_argument("--servers", type=int, default=24)
     group.add_argument("--labs", type=int, help="default: one for two servers, from 3 to 40")
     group.add_argument("--particles", type=lambda text: int(float(text)), default=2_000_000, help="for each server")
-    group.add_argument("--threads", type=int, default=1, help="for each server")
+    group.add_argument("--threads", type=above_zero(int), default=1, help="for each server")
     group.add_argument("--keep-every", type=int, default=100)
     group.add_argument("--warm-up-steps", type=int, default=20, help="the day starts no sooner than this step")
     for ingredient in ("speeds", "delays", "faults", "researchers"):
         group.add_argument(f"--{ingredient}", action=argparse.BooleanOptionalAction, default=True)
     # Off by default, since the day's targets assume steady speeds, and real machines wander by themselves. Turn it on
-    # to try balancing or hedging on one machine, whose speeds are too steady. See journal/parts-of-the-day.md.
+    # to try balancing on one machine, whose speeds are too steady. See journal/parts-of-the-day.md.
     group.add_argument("--wander", action="store_true",
                        help="let every server's speed wander as that of a virtual machine on a shared host does")
-    group.add_argument("--fault-every", type=float, default=35, metavar="SECONDS")
+    group.add_argument("--fault-every", type=above_zero(float), default=35, metavar="SECONDS",
+                       help="the mean time from one fault's start to the next one's (default: 35)")
+    group.add_argument("--guests", type=int, default=0,
+                       help="add this many guests, each of which comes and goes every minute or two")
     group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
     group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
     group.add_argument("--busy", action="store_true", help="the busy day: add open pages, and scripts that run in loops")
@@ -57,7 +70,8 @@ def add_plan_options(parser):
 
 # Options that several commands have.
 OPTIONS = {
-    "--program": dict(type=program_path, default=str(Path(__file__).resolve().parents[1] / "build/bin/driftwell")),
+    "--program": dict(type=program_path, help="default: $DRIFTWELL, or else this checkout's",
+                      default=os.environ.get("DRIFTWELL") or str(Path(__file__).parents[1] / "build/bin/driftwell")),
     "--bare-program": dict(type=program_path, help="the first release, whose `evolve` gives the bare step"),
     "--day": dict(type=absolute, required=True, help="the folder that `prepare` makes"),
     "--logs": dict(type=absolute, required=True, help="a new folder for this day's logs"),
@@ -86,11 +100,15 @@ def parse_options():
     command = add_command("local", run_local, "--program --bare-program --scratch --check-answers --reference "
                                               "--evolve-seconds --disk-gib")
     command.add_argument("--logs", type=absolute, help="a new folder in which to keep the logs")
+    command.add_argument("--network", choices=network.KINDS, default="ordinary",
+                         help="ordinary: packets of 1,500 bytes, Reno, and 1 Gbit/s for each lab (the default); "
+                              "large-packets: 60,000 bytes, this machine's congestion control, and no limit")
+    command.add_argument("--forwarder", type=absolute, default=network.FORWARDER, help="default: this checkout's")
     add_plan_options(command)
 
     command = add_command("prepare", run_prepare, "--program --day")
     command.add_argument("--hosts", required=True,
-                         help="HOST[:PORT] of each server with commas between, or one name with {} for the index")
+                         help="HOST[:PORT] of each server and guest with commas between, or one name with {} in it")
     add_plan_options(command)
 
     command = add_command("server", run_server, "--program --bare-program --day --logs --start-file --disk-gib")
@@ -123,12 +141,12 @@ def run_prepare(options):
     day = plan.draw(options)
     hosts = options.hosts.split(",")
     if "{}" in options.hosts:
-        hosts = [options.hosts.format(index) for index in range(options.servers)]
-    if len(hosts) != options.servers:
-        sys.exit(f"--hosts names {len(hosts)} machines for {options.servers} servers")
+        hosts = [options.hosts.format(index) for index in range(len(day.machines))]
+    if len(hosts) != len(day.machines):
+        sys.exit(f"--hosts names {len(hosts)} machines for {len(day.machines)} servers")
     if options.day.exists():
         sys.exit(f"{options.day} exists already")
-    for each, host in zip(day.servers, hosts):
+    for each, host in zip(day.machines, hosts):
         each.address = host if ":" in host else f"{host}:{local.FIRST_PORT}"
     client.prepare(options.program, day, options.day)
 
@@ -146,7 +164,7 @@ def run_schedule(options):
     steps = [dict(at_s=at_s, server=fault.server, fault=fault.kind, begins=begins, action=action)
              for fault in day.faults if fault.kind in actions
              for at_s, begins, action in zip((fault.start_s, fault.end_s), (True, False), actions[fault.kind])]
-    print(json.dumps(dict(site_of_server=[each.site for each in day.servers], links=day.links,
+    print(json.dumps(dict(site_of_server=[each.site for each in day.machines], links=day.links,
                           steps=sorted(steps, key=lambda step: step["at_s"]))))
 
 

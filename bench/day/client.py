@@ -27,7 +27,10 @@ def prepare(program, plan, folder):
     seeds = [f"--seed={server.name}={server.address}" for server in list(labs.values())[:SEEDS]]
     subprocess.run([program, "found", "--pool", folder / "pool", *seeds], check=True, stdout=subprocess.DEVNULL)
     for lab in labs:
+        # Labs that share a host, and guests that come later, are trusted only at hosts that their invitations name.
+        hosts = {server.address.rpartition(":")[0] for server in plan.machines if server.lab == lab}
         subprocess.run([program, "invite", "--pool", folder / "pool", "--lab", lab, "--servers", "1000",
+                        "--hosts", ",".join(sorted(hosts)),
                         "--out", folder / f"{lab}.invitation"], check=True, stdout=subprocess.DEVNULL)
 
 
@@ -114,8 +117,11 @@ def check_answers(pool, folder, scratch):
         return dict(answers_not_checked=str(error))
 
 
-def play(options, starts_day, before_checks=lambda: None):
-    """If `starts_day` is set, it writes the start file itself when it is ready. Otherwise it waits for that file."""
+def play(options, starts_day, around_day=contextlib.nullcontext()):
+    """If `starts_day` is set, it writes the start file itself when it is ready. Otherwise it waits for that file.
+
+    The context `around_day` is entered at the day's start, and left when its last query has ended.
+    """
     plan = Plan.read(options.day)
     options.logs.mkdir(parents=True, exist_ok=True)
     plan.save(options.logs)
@@ -125,15 +131,14 @@ def play(options, starts_day, before_checks=lambda: None):
         wait_for_servers(pool, plan)
         progress(f"All {len(plan.servers)} servers have joined. Submitting {plan.model}")
         answers = Path(scratch) / "answers" if options.check_answers and plan.researchers else None
-        result = _run_day(options, plan, pool, answers, starts_day)
+        result = _run_day(options, plan, pool, answers, starts_day, around_day)
         if answers:
             progress("Checking a sample of the answers")
-            before_checks()
             result |= check_answers(pool, answers, scratch)
             (options.logs / "result.json").write_text(json.dumps(result, indent=1))
 
 
-def _run_day(options, plan, pool, answers, starts_day):
+def _run_day(options, plan, pool, answers, starts_day, around_day):
     pool.command("submit", "--pool", pool.folder, "--ic", plan.model, "--keep-every", plan.keep_every)
     with CommitRecorder(pool, options.logs / "commits.jsonl") as recorder:
         wait_until(lambda: recorder.newest >= plan.warm_up_steps, f"step {plan.warm_up_steps}")
@@ -150,10 +155,11 @@ def _run_day(options, plan, pool, answers, starts_day):
         time.sleep(max(0, start - time.time()))
 
         result = dict(start=start, client_late_s=round(time.time() - start, 1))
-        if load:
-            result["queries"] = load.play(start + plan.seconds - time.time(), answers_folder=answers)
-            load.write_log(options.logs / "queries.tsv")
-        time.sleep(max(0, start + plan.seconds - time.time()))
+        with around_day:
+            if load:
+                result["queries"] = load.play(start + plan.seconds - time.time(), answers_folder=answers)
+                load.write_log(options.logs / "queries.tsv")
+            time.sleep(max(0, start + plan.seconds - time.time()))
         result["disagreements"] = recorder.disagreements
     (options.logs / "result.json").write_text(json.dumps(result, indent=1))
     progress(f"The day is over, at step {recorder.newest}")

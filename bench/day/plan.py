@@ -22,6 +22,8 @@ PAUSE_S = (1, 60)
 FAULT_S = (20, 150)
 SLOW_CPU = (0.1, 0.5)
 SLOW_DISK_MIB_S = 10
+GUEST_STAYS_S = (30, 120)
+GUEST_AWAY_S = (25, 60)  # A guest that is told to leave may take 20 s.
 
 FAULT_KINDS = ("pause", "kill", "power-loss", "slow-cpu", "slow-disk")
 DISK_FAULTS = ("power-loss", "slow-disk")
@@ -37,6 +39,7 @@ class Server:
     site: int
     speed: float
     wander: list = dataclasses.field(default_factory=list)  # See draw_wander. Empty if the speed is steady.
+    visits: list = dataclasses.field(default_factory=list)  # See draw_visits. Only guests have any.
 
 
 @dataclasses.dataclass
@@ -65,6 +68,11 @@ class Plan:
     links: list  # For each pair of sites: `sites`, `round_trip_ms` and `loss_percent`.
     faults: list
     is_busy: bool = False
+    guests: list = dataclasses.field(default_factory=list)  # They add no particles, and have no faults.
+
+    @property
+    def machines(self):
+        return self.servers + self.guests
 
     @property
     def n(self):
@@ -91,6 +99,7 @@ class Plan:
     def read(folder):
         plan = Plan(**json.loads((Path(folder) / "plan.json").read_text()))
         plan.servers = [Server(**server) for server in plan.servers]
+        plan.guests = [Server(**guest) for guest in plan.guests]
         plan.faults = [Fault(**fault) for fault in plan.faults]
         return plan
 
@@ -123,6 +132,17 @@ def draw_faults(servers, seconds, mean_gap_s, chance):
     return faults
 
 
+def draw_visits(seconds, chance):
+    """When a guest is there. Half of its visits end with SIGTERM, and the others without a warning."""
+    visits = []
+    start_s = round(chance.uniform(0, min(GUEST_AWAY_S[1], seconds / 4)), 1)
+    while start_s < seconds:
+        end_s = round(start_s + chance.uniform(*GUEST_STAYS_S), 1)
+        visits.append(dict(start_s=start_s, end_s=end_s, is_warned=chance.random() < 0.5))
+        start_s = round(end_s + chance.uniform(*GUEST_AWAY_S), 1)
+    return visits
+
+
 def draw(options):
     """The servers' addresses are left for the caller to fill in."""
 
@@ -137,12 +157,18 @@ def draw(options):
     for index, speed in enumerate(speeds):
         lab = index * labs // count
         servers.append(Server(f"server-{index}", "", f"lab-{lab}", lab * sites // labs, speed))
-        if options.wander:
-            servers[-1].wander = draw_wander(options.seconds, stream(f"wander {index}"))
+    guests = []
+    for index in range(count, count + options.guests):
+        chance = stream(f"guest {index}")
+        neighbour = chance.choice(servers)
+        guests.append(Server(f"server-{index}", "", neighbour.lab, neighbour.site, 1.0,
+                             visits=draw_visits(options.seconds, chance)))
+    for index, server in enumerate(servers + guests if options.wander else []):
+        server.wander = draw_wander(options.seconds, stream(f"wander {index}"))
     return Plan(seed=options.seed, seconds=options.seconds, particles=options.particles, threads=options.threads,
                 keep_every=options.keep_every, warm_up_steps=options.warm_up_steps,
                 researchers=options.researcher_count if options.researchers else 0, load=options.load, servers=servers,
-                is_busy=options.busy,
+                is_busy=options.busy, guests=guests,
                 links=draw_links(sites, stream("links")) if options.delays else [],
                 faults=draw_faults(count, options.seconds, options.fault_every, stream("faults"))
                 if options.faults else [])

@@ -1,18 +1,23 @@
-"""Checks the records of a day, and prints its figures. The last line is `steps_per_hour N`, unless a check failed."""
+"""Checks the records of a day, and prints its figures.
 
+A summary comes last. Its last line is `steps_per_hour N`, unless a check failed.
+"""
+
+import collections
 import itertools
 import json
 import statistics
 import subprocess
 import threading
 
-from day import parts, waits
+from day import network, parts, waits
 from day.logs import ServerLogs
 from day.plan import Plan
 from researchers import percentile, print_summary
 
 LONGEST_GAPS_SHOWN = 4
 NEWEST_FAULTS_SHOWN = 2  # Of those that overlap a gap.
+LONGEST_PHASES_SHOWN = 9
 
 
 def read_lines(path):
@@ -44,16 +49,19 @@ class Report:
         self._folder = folder
         self._logs = ServerLogs(folder)
         self._failures = []
+        self._summary = []
 
     def print(self, references=(), evolve_program=None, evolve_seconds=0, notes=()):
         """Returns whether every check passed."""
-        self._print_plan()
         if "queries" in self._result:
             print_summary(self._result["queries"])
             self._print_lag()
-        for note in notes:
-            print(note)
-        self._print_surprises()
+        self._logs.print(self._plan, self._commits, self._result["start"])
+        waits.print_causes(self._folder, self._plan, self._result["start"], self._logs.openings)
+
+        self._sum_up_plan()
+        self._summary += notes
+        self._sum_up_surprises()
         self._check_commits()
         for path in references:
             self._check_digests({commit["step"]: commit["digest"] for commit in read_lines(path)}, path)
@@ -61,28 +69,29 @@ class Report:
             last_step = self._commits[-1]["step"]
             self._check_digests(evolved_digests(evolve_program, self._plan, last_step, evolve_seconds), "`evolve`")
         elif not references:
-            print("The digests were not compared with another record.")
+            self._summary.append("The digests were NOT CHECKED.")
         self._check_answers()
-        self._logs.print(self._plan, self._commits, self._result["start"])
-        waits.print_causes(self._folder, self._plan, self._result["start"], self._logs.openings)
-        self._print_query_times()
-        self._print_bytes()
-        steps = self._print_pace()
-        for failure in self._failures:
-            print("FAILED:", failure)
+        self._sum_up_queries()
+        self._sum_up_costs()
+        steps = self._sum_up_pace()
+        self._summary += [f"FAILED: {failure}" for failure in self._failures]
         if not self._failures:
-            print(f"steps_per_hour {3600 * steps / self._plan.seconds:.0f}")
+            self._summary.append(f"steps_per_hour {3600 * steps / self._plan.seconds:.0f}")
+        print("", "== summary", *self._summary, sep="\n")
         return not self._failures
 
-    def _print_plan(self):
+    def _sum_up_plan(self):
         plan = self._plan
-        labs = len(plan.first_of_each_lab())
         sites = len({server.site for server in plan.servers})
-        print(f"Seed {plan.seed}: {plan.seconds:g} s on {len(plan.servers)} servers in {labs} labs, each with "
-              f"{plan.threads} threads and {plan.particles} particles. Mean speed {plan.mean_speed:.3f}, "
-              f"{'wandering, ' if plan.servers[0].wander else ''}"
-              f"{f'delays between {sites} sites' if plan.links else 'no delays'}, {len(plan.faults)} faults, "
-              f"{plan.researchers} researchers at load {plan.load:g}{', on a busy day' if plan.is_busy else ''}.")
+        ingredients = [f"{len(plan.servers)} servers of {plan.particles} particles and {plan.threads} threads",
+                       f"{len(plan.first_of_each_lab())} labs", f"{sites} sites" if plan.links else "no delays",
+                       f"mean speed {plan.mean_speed:.3f}", plan.servers[0].wander and "wandering",
+                       f"{len(plan.faults)} faults",
+                       plan.guests and f"{sum(len(guest.visits) for guest in plan.guests)} visits of guests",
+                       f"{plan.researchers} researchers at load {plan.load:g}", plan.is_busy and "busy"]
+        self._summary.append(f"Seed {plan.seed}: {plan.seconds:g} s, {', '.join(filter(None, ingredients))}.")
+        for path in self._folder.rglob("network.json"):
+            self._summary.append(network.describe(json.loads(path.read_text())))
 
     def _print_lag(self):
         """An answer about `latest` lags by the time for which the next step had been committed when it was asked."""
@@ -94,16 +103,16 @@ class Report:
                   f"{lags_s[-1]:.1f} s at most.")
             print(f"latest_lag_p99_s {percentile(lags_s, 99):.1f}")
 
-    def _print_query_times(self):
-        """Repeats the table's main rows, so that the end of the output has all the main figures."""
+    def _sum_up_queries(self):
         kinds = self._result.get("queries", {}).get("kinds", {})
         for kind in ("small", "wide", "all"):
             if row := kinds.get(kind):
                 times_ms = (row[f"p{percent}_ms"] for percent in (50, 90, 99))
-                print(f"{kind}_queries_p50_p90_p99_ms", *("never" if ms is None else ms for ms in times_ms),
-                      f"({row['unanswered']} of {row['sent']} unanswered)")
+                times = " ".join("never" if ms is None else str(ms) for ms in times_ms)
+                self._summary.append(f"{kind}_queries_p50_p90_p99_ms {times} "
+                                     f"({row['unanswered']} of {row['sent']} unanswered)")
 
-    def _print_bytes(self):
+    def _sum_up_costs(self):
         """A commit counts what the servers wrote and sent while they worked on its step, for queries and repair too."""
         costs = [commit["costs"] for commit in self._commits
                  if "costs" in commit and 0 < commit["at"] - self._result["start"] <= self._plan.seconds]
@@ -111,18 +120,23 @@ class Report:
             return
         totals = {kind: sum(each["bytes"].get(kind, 0) for each in costs) for kind in ("written", "sent")}
         for kind, total in totals.items():
-            print(f"bytes_{kind}_per_particle_step {total / len(costs) / self._plan.n:.1f}")
+            self._summary.append(f"bytes_{kind}_per_particle_step {total / len(costs) / self._plan.n:.1f}")
         if totals["sent"]:
             busiest = sum(each["busiest_bytes"] for each in costs)
             print(f"busiest_bytes_over_mean {busiest * len(self._plan.servers) / totals['sent']:.2f}")
+        phases = collections.Counter()
+        for each in costs:
+            phases.update(each["seconds"])
+        longest = (f"{phase} {sum_s / len(costs):.2f}" for phase, sum_s in phases.most_common(LONGEST_PHASES_SHOWN))
+        self._summary.append(f"The mean server's seconds a step: {', '.join(longest)}")
 
-    def _print_surprises(self):
+    def _sum_up_surprises(self):
         if self._result["client_late_s"] > 2:
-            print(f"WARNING: the researchers began {self._result['client_late_s']} s after the start of the day.")
+            self._summary.append(f"WARNING: the researchers began {self._result['client_late_s']} s late.")
         exits = [event for event in self._events if event["event"] == "unplanned exit"]
         if exits:
             names = ", ".join(sorted({event["server"] for event in exits}))
-            print(f"WARNING: servers ended by themselves {len(exits)} times, and were started again: {names}")
+            self._summary.append(f"WARNING: servers ended by themselves {len(exits)} times: {names}")
 
     def _check_commits(self):
         commits = self._commits
@@ -132,27 +146,29 @@ class Report:
             self._failures.append(f"N or the identity sum is wrong in steps {wrong[:10]}")
         if self._result["disagreements"]:
             self._failures.append(f"Servers gave different digests for steps {self._result['disagreements'][:10]}")
-        print(f"N and the identity sum are right in {len(commits) - len(wrong)} of the {commits[-1]['step'] + 1} "
-              "commits.")
+        self._summary.append(f"N and the identity sum are right in {len(commits) - len(wrong)} of "
+                             f"{commits[-1]['step'] + 1} commits.")
 
     def _check_digests(self, reference, source):
         common = [commit for commit in self._commits if commit["step"] in reference]
         wrong = [commit["step"] for commit in common if commit["digest"] != reference[commit["step"]]]
         if wrong:
             self._failures.append(f"The digests differ from those of {source}, first in step {wrong[0]}")
+        elif common:
+            self._summary.append(f"The digests of {len(common)} steps equal those of {source}.")
         else:
-            print(f"The digests of {len(common)} steps were compared with {source}, and are equal.")
+            self._summary.append(f"The digests were NOT CHECKED, since {source} gave none of the day's steps.")
 
     def _check_answers(self):
         result = self._result
         if result.get("answers_wrong"):
             self._failures.append(f"{result['answers_wrong']} of {result['answers_checked']} answers are wrong")
         elif "answers_checked" in result:
-            print(f"{result['answers_checked']} answers were compared with exports of their steps, and are right.")
+            self._summary.append(f"{result['answers_checked']} answers agree with exports of their steps.")
         elif "queries" in result:
-            print("The answers were not checked.", result.get("answers_not_checked", ""))
+            self._summary.append(f"The answers were NOT CHECKED. {result.get('answers_not_checked', '')[-200:]}")
 
-    def _print_pace(self):
+    def _sum_up_pace(self):
         """Returns how many steps were committed within the day."""
         plan = self._plan
         times = [(commit["at"] - self._result["start"], commit["step"]) for commit in self._commits]
@@ -163,17 +179,18 @@ class Report:
         for length_s, begin_s in gaps[:LONGEST_GAPS_SHOWN]:
             faults = [fault for fault in plan.faults if fault.start_s < begin_s + length_s and begin_s < fault.end_s]
             print(f"Gap of {length_s:.1f} s from {begin_s:.0f} s", *faults[-NEWEST_FAULTS_SHOWN:], sep="; ")
-        print(f"longest_gap_s {gaps[0][0]:.2f}")
+        self._summary.append(f"longest_gap_s {gaps[0][0]:.2f}")
         if last == first:
-            print("No step was committed.")
+            self._summary.append("No step was committed.")
             return 0
 
         mean_s = plan.seconds / (last - first)
-        print(f"Steps {first + 1} to {last}: mean {mean_s:.3f} s, median {gaps[len(gaps) // 2][0]:.3f} s.")
-        self._print_ratio(last - first)
+        self._summary.append(f"Steps {first + 1} to {last}: mean {mean_s:.3f} s, "
+                             f"median {gaps[len(gaps) // 2][0]:.3f} s.")
+        self._sum_up_ratio(last - first)
         return last - first
 
-    def _print_ratio(self, steps):
+    def _sum_up_ratio(self, steps):
         timings = [event for event in self._events if event["event"] == "bare step"]
         if not timings:
             print("The bare step is in the servers' logs. Run `report` on all the logs to compare with the ideal step.")
@@ -181,10 +198,9 @@ class Report:
         times_s = [timing["seconds"] for timing in timings]
         bare_s = statistics.harmonic_mean(times_s)
         ideal_s = bare_s / self._plan.mean_speed
-        print(f"Bare step {bare_s:.3f} s ({min(times_s):.3f} to {max(times_s):.3f} on {len(times_s)} machines), "
-              f"ideal step {ideal_s:.3f} s.")
-        if any(timing["is_by_own_program"] for timing in timings):
-            print("WARNING: the bare step is that of the program under test, since no --bare-program was given.")
+        source = "the program under test" if any(each["is_by_own_program"] for each in timings) else "--bare-program"
+        self._summary.append(f"Bare step {bare_s:.3f} s ({min(times_s):.3f} to {max(times_s):.3f}) by {source}, "
+                             f"ideal step {ideal_s:.3f} s.")
         division = parts.divide(self._commits, self._result["start"], self._plan.seconds, ideal_s, self._logs.openings)
-        print(parts.describe(division, steps, ideal_s))
-        print(f"step_over_ideal {self._plan.seconds / steps / ideal_s:.2f}")
+        self._summary.append(parts.describe(division, steps, ideal_s))
+        self._summary.append(f"step_over_ideal {self._plan.seconds / steps / ideal_s:.2f}")

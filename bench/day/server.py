@@ -7,6 +7,7 @@ command can simply be run again.
 import contextlib
 import json
 import os
+import shutil
 import signal
 import statistics
 import subprocess
@@ -30,8 +31,9 @@ def time_bare_step(program, plan):
 
 
 def server_command(options, plan):
-    server = plan.servers[options.index]
-    command = [options.program, "server", "--dir", options.data / "server", "--name", server.name,
+    """All but the server's name."""
+    server = plan.machines[options.index]
+    command = [options.program, "server", "--dir", options.data / "server",
                "--machine", server.name, "--address", server.address, "--threads", plan.threads,
                "--log-level", "debug", "--invitation", options.day / f"{server.lab}.invitation"]
     first_of_lab = plan.first_of_each_lab()[server.lab]
@@ -39,13 +41,16 @@ def server_command(options, plan):
         command.append("--found")
     elif first_of_lab is not server:
         command += ["--seed", f"{first_of_lab.name}={first_of_lab.address}"]
+    if server.visits:
+        command.append("--guest")
     return list(map(str, command))
 
 
 class Supervisor:
     def __init__(self, options, plan, disk):
         self._plan = plan
-        self._server = plan.servers[options.index]
+        self._server = plan.machines[options.index]
+        self._name = self._server.name
         self._command = server_command(options, plan)
         self._start_file = options.start_file
         self._logs = options.logs
@@ -99,8 +104,8 @@ class Supervisor:
 
     def _start(self):
         with open(self._logs / f"{self._server.name}.log", "a") as log:
-            self._process = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                             start_new_session=True)
+            self._process = subprocess.Popen([*self._command, "--name", self._name], stdin=subprocess.DEVNULL,
+                                             stdout=log, stderr=log, start_new_session=True)
         self._throttle = Throttle(self._process.pid, self._server.speed).__enter__()
 
     def _signal(self, number):
@@ -124,20 +129,50 @@ class Supervisor:
         self._disk.restore_power()
 
 
+class GuestSupervisor(Supervisor):
+    """Each visit is a new server with a name of its own and an empty folder, as a batch job would be."""
+
+    def __init__(self, options, plan, disk):
+        super().__init__(options, plan, disk)
+        self._folder = options.data / "server"
+        self._visit = None
+
+    def _follow_plan(self, now_s):
+        # Guests stay once the day is over, so that the checks meet a steady pool.
+        visits = self._server.visits
+        visit = next((each for each in visits if each["start_s"] <= min(now_s, self._plan.seconds) < each["end_s"]), None)
+        if visit is not self._visit:
+            if visit:
+                self._kill()
+                shutil.rmtree(self._folder, ignore_errors=True)
+                self._name = f"{self._server.name}-{visits.index(visit)}"
+                self.record("guest comes")
+            elif self._visit["is_warned"]:
+                self._signal(signal.SIGTERM)
+                self.record("guest leaves")
+            else:
+                self._kill()
+                self.record("guest vanishes")
+            self._visit = visit
+        if visit:
+            super()._follow_plan(now_s)
+
+
 def serve(options):
     """Runs until SIGTERM or SIGINT, and then kills the server."""
     plan = Plan.read(options.day)
     options.logs.mkdir(parents=True, exist_ok=True)
     options.data.mkdir(parents=True, exist_ok=True)
-    is_first_start = not (options.logs / f"{plan.servers[options.index].name}.events").exists()
+    server = plan.machines[options.index]
+    is_first_start = not (options.logs / f"{server.name}.events").exists()
     disk = options.disk_image and LoopDisk(options.disk_image, options.data, options.disk_gib << 30)
-    supervisor = Supervisor(options, plan, disk)
+    supervisor = (GuestSupervisor if server.visits else Supervisor)(options, plan, disk)
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: setattr(supervisor, "is_ending", True))
-    if is_first_start:
+    if not is_first_start:
+        supervisor.record("machine started again")
+    elif not server.visits:
         supervisor.record("bare step", seconds=time_bare_step(options.bare_program or options.program, plan),
                           is_by_own_program=not options.bare_program)
-    else:
-        supervisor.record("machine started again")
     with disk or contextlib.nullcontext():
         supervisor.run()
