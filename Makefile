@@ -30,7 +30,7 @@ test:
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
 	tools/build-previous.sh $(JOBS)
-	@tools/test.sh build $(JOBS) format+names+python unit system+tidy issues
+	@tools/test.sh build $(JOBS) system+roomy+modules+simulations+tidy+format+names+python
 
 # The unit tests and a pool with faults under the address and the thread sanitizer, and the simulator under the first.
 # The pool needs root.

@@ -7,21 +7,27 @@ from pathlib import Path
 
 import pytest
 
-from support import program, scheduling
+from support import cores, program, scheduling
 from support.pool import Pool
 
 
 def pytest_addoption(parser):
     parser.addoption("--short", action="store_true", help="leave out the tests that tests/durations.txt lists")
     parser.addoption("--record-durations", type=Path, metavar="FILE", help="update the times of the long tests in FILE")
+    parser.addoption("--cores", metavar="'0 1 ...'", help="confine each worker of xdist to a few of these cores")
 
 
 def pytest_configure(config):
+    if (numbers := config.getoption("--cores")) and hasattr(config, "workerinput"):
+        cores.confine_worker(int(config.workerinput["workerid"].removeprefix("gw")), list(map(int, numbers.split())))
     if (path := config.getoption("--record-durations")) and not hasattr(config, "workerinput"):
         config.pluginmanager.register(scheduling.DurationRecorder(path))
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
+    for item in filter(cores.needs_room, items):
+        item.add_marker("roomy")
     if config.getoption("--short"):
         items[:] = [item for item in items if item.nodeid not in scheduling.DURATIONS]
     items[:] = scheduling.longest_first(items)

@@ -36,11 +36,9 @@ stage_python() {
   return $status
 }
 
-# Checks the product's own files among those on the standard input, largest first, with the headers that they include.
+# Checks the product's own files among those on the standard input, with the headers that they include.
 tidy() {
-  sed -n '/_test\.cpp$/d; /^src\/.*\.cpp$/p' | xargs -r ls -S |
-    xargs -r -P "$jobs" -n 1 nice -n 19 clang-tidy --quiet -p "$build" --extra-arg=-Wno-error \
-      --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/warnings\? generated\.$/d'
+  sed -n '/_test\.cpp$/d; /^src\/.*\.cpp$/p' | xargs -r nice -n 19 tools/tidy.py "$build" "$jobs"
 }
 
 stage_tidy() {
@@ -58,6 +56,18 @@ stage_tidy_changed() {
 stage_unit() {
   LSAN_OPTIONS=suppressions=$PWD/tools/leaks.supp \
     ctest --test-dir "$build" --parallel "$jobs" --output-on-failure --no-tests=error "$@"
+}
+
+# The simulator and the model count no real time, so they take what the system tests leave of the cores.
+virtual_time='^(simulator|model)'
+
+stage_simulations() {
+  renice -n 19 -p $BASHPID >/dev/null
+  stage_unit --tests-regex "$virtual_time"
+}
+
+stage_modules() {
+  stage_unit --exclude-regex "$virtual_time"
 }
 
 stage_unit_short() {
@@ -93,21 +103,28 @@ stage_pool() {
 }
 
 run_pytest() {
-  # Most of these tests run a pool of several servers.
-  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) "$@"
+  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest "$@"
 }
 
+# The tests that are marked `roomy` get cores that the others keep off, if the machine has enough to divide.
+read -ra cores < <(/usr/bin/python3 -c 'import os, sys; print(*sorted(os.sched_getaffinity(0))[:int(sys.argv[1])])' "$jobs")
+reserved=$((jobs >= 16 ? jobs * 3 / 8 : 0))
+
+# Most of these tests wait for a small pool, which uses less than one core unless it can step faster with more.
 stage_system() {
-  run_pytest --ignore tests/known_issues "$@"
+  if [ $reserved = 0 ]; then
+    run_pytest --numprocesses $(((jobs + 2) / 3)) "$@"
+  else
+    run_pytest -m "not roomy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 7 / 4)) "$@"
+  fi
+}
+
+stage_roomy() {
+  [ $reserved = 0 ] || run_pytest -m roomy --cores "${cores[*]:0:reserved}" --numprocesses $((reserved * 3 / 4)) "$@"
 }
 
 stage_system_short() {
-  stage_system --short
-}
-
-# These are expected to fail. They do not run beside other tests, which their floods would crowd.
-stage_issues() {
-  run_pytest tests/known_issues
+  run_pytest --numprocesses $(((jobs + 1) / 2)) --ignore tests/known_issues --short
 }
 
 scratch=$(mktemp -d)
@@ -137,7 +154,7 @@ for group in "$@"; do
 done
 printf '\n== summary\n'
 cat "$scratch/summary"
-if [[ " $* " == *" system "* ]] && [ "$(id -u)" != 0 ]; then
+if [[ "+$*+" == *[+\ ]system[+\ ]* ]] && [ "$(id -u)" != 0 ]; then
   echo "Without root, the tests that need it were skipped: those with power cuts, partitions or file systems of their own,"
   echo "among them all fault campaigns. They are in these files, and 'sudo make test' runs them:"
   grep -rl --include 'test_*.py' -e 'geteuid() != 0' -e UNSHARE tests | sort | sed 's/^/  /'

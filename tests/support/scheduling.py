@@ -1,12 +1,14 @@
 """Starts the longest system tests first, so that all workers finish together, and picks the short ones for
 `make check`. The times are in tests/durations.txt. A test that is not listed there counts as short."""
 
+import fcntl
 from collections import Counter
 from pathlib import Path
 
 from xdist.scheduler import LoadScheduling
 
 LONG_S = 8
+VERY_LONG_S = 60
 LONGEST_RUN = 4  # Of short tests for one worker. A new file of long tests is not listed yet, and must be shared too.
 
 
@@ -31,10 +33,18 @@ def longest_first(items):
 class LongTestsSingly(LoadScheduling):
     """xdist hands out runs of neighbouring tests, which would give one worker all the longest."""
 
+    def _seconds(self, index):
+        return DURATIONS.get(self.collection[index], 0)
+
     def _send_tests(self, node, num):
-        if self.pending and self.collection[self.pending[0]] in DURATIONS:
-            num = max(0, 2 - len(self.node2pending[node]))  # A worker starts a test only once it knows its next.
-        super()._send_tests(node, min(num, LONGEST_RUN))
+        queue = self.node2pending[node]
+        if self.pending and not self._seconds(self.pending[0]):
+            super()._send_tests(node, min(num, LONGEST_RUN))
+        # A worker starts a test only once it knows its next. Behind a very long one, that is the shortest.
+        while self.pending and len(queue) < 2:
+            if queue and self._seconds(queue[0]) >= VERY_LONG_S:
+                self.pending.insert(0, self.pending.pop())
+            super()._send_tests(node, 1)
 
 
 class DurationRecorder:
@@ -47,5 +57,8 @@ class DurationRecorder:
         self.seconds[report.nodeid] += report.duration
 
     def pytest_sessionfinish(self):
-        durations = sorted({**read_durations(self.path), **self.seconds}.items())
-        self.path.write_text("".join(f"{seconds:.0f} {name}\n" for name, seconds in durations if seconds >= LONG_S))
+        with open(self.path, "a") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)  # `make test` runs two sessions side by side.
+            durations = sorted({**read_durations(self.path), **self.seconds}.items())
+            file.truncate(0)
+            file.writelines(f"{seconds:.0f} {name}\n" for name, seconds in durations if seconds >= LONG_S)
