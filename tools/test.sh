@@ -115,7 +115,7 @@ stage_system() {
   if [ $reserved = 0 ]; then
     run_pytest --numprocesses $(((jobs + 2) / 3)) "$@"
   else
-    run_pytest -m "not roomy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 7 / 4)) "$@"
+    run_pytest -m "not roomy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 2)) "$@"
   fi
 }
 

@@ -10,10 +10,13 @@ CORES_EACH = 4
 ROOMY_FILES = {"test_faults.py", "test_floods_from_many_addresses.py", "test_floods_of_connections.py",
                "test_guests.py", "test_hang_at_a_change_of_run.py", "test_owed_step_past_a_spoiled_one.py",
                "test_saturated_uplinks.py", "test_slow_disks.py", "test_slow_links.py", "test_working_day.py"}
+# These compute for minutes, and would come near the limit that ends a hanging test.
+ROOMY_TESTS = {"test_every_simd_target", "test_pulls_that_cancel", "test_the_guide_on_a_moving_run",
+               "test_replays_and_a_run_all_advance_while_servers_fail"}
 
 
 def needs_room(item):
-    return item.path.name in ROOMY_FILES
+    return item.path.name in ROOMY_FILES or item.originalname in ROOMY_TESTS
 
 
 def confine_worker(number, cores):

@@ -2,6 +2,7 @@
 `make check`. The times are in tests/durations.txt. A test that is not listed there counts as short."""
 
 import fcntl
+import functools
 from collections import Counter
 from pathlib import Path
 
@@ -9,7 +10,6 @@ from xdist.scheduler import LoadScheduling
 
 LONG_S = 8
 VERY_LONG_S = 60
-LONGEST_RUN = 4  # Of short tests for one worker. A new file of long tests is not listed yet, and must be shared too.
 
 
 def read_durations(path):
@@ -17,17 +17,29 @@ def read_durations(path):
     return {name: int(seconds) for seconds, name in (line.split(" ", 1) for line in lines)}
 
 
-DURATIONS = read_durations(Path(__file__).parents[1] / "durations.txt")
+ROOT = Path(__file__).parents[2]
+DURATIONS = read_durations(ROOT / "tests/durations.txt")
+
+
+def file_of(name):
+    return name.partition("::")[0]
+
+
+@functools.cache
+def shares_a_fixture(file):
+    """The tests of such a file go to one worker, or each would set the fixture up again."""
+    return '(scope="module")' in (ROOT / file).read_text()
 
 
 def longest_first(items):
     """The n-th longest test of a file counts with an n-th of its time. Otherwise all the fault campaigns would start
-    together, and starve each other. Short tests keep their order, since neighbours share fixtures."""
-    seen, weights = Counter(), {}
+    together, and starve each other. A file that shares a fixture counts as one test."""
+    seen, totals, weights = Counter(), Counter(), {}
     for item in sorted(items, key=lambda item: -DURATIONS.get(item.nodeid, 0)):
         seen[item.path] += 1
-        weights[item.nodeid] = DURATIONS.get(item.nodeid, 0) / seen[item.path]
-    return sorted(items, key=lambda item: -weights[item.nodeid])
+        totals[item.path] += DURATIONS.get(item.nodeid, 1)
+        weights[item] = DURATIONS.get(item.nodeid, 0) / seen[item.path]
+    return sorted(items, key=lambda item: -(totals[item.path] if shares_a_fixture(item.path) else weights[item]))
 
 
 class LongTestsSingly(LoadScheduling):
@@ -36,15 +48,21 @@ class LongTestsSingly(LoadScheduling):
     def _seconds(self, index):
         return DURATIONS.get(self.collection[index], 0)
 
+    def _send_next(self, node):
+        """Sends the first pending test, and the others of its file if they share a fixture."""
+        file = file_of(self.collection[self.pending[0]])
+        together = self.pending[:1]
+        if shares_a_fixture(file):
+            together = [index for index in self.pending if file_of(self.collection[index]) == file]
+        self.pending[:] = together + [index for index in self.pending if index not in together]
+        super()._send_tests(node, len(together))
+
     def _send_tests(self, node, num):
         queue = self.node2pending[node]
-        if self.pending and not self._seconds(self.pending[0]):
-            super()._send_tests(node, min(num, LONGEST_RUN))
-        # A worker starts a test only once it knows its next. Behind a very long one, that is the shortest.
-        while self.pending and len(queue) < 2:
+        while self.pending and len(queue) < 2:  # A worker starts a test only once it knows its next.
             if queue and self._seconds(queue[0]) >= VERY_LONG_S:
-                self.pending.insert(0, self.pending.pop())
-            super()._send_tests(node, 1)
+                self.pending.insert(0, self.pending.pop())  # Only the shortest has to wait behind it.
+            self._send_next(node)
 
 
 class DurationRecorder:
