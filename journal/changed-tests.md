@@ -649,3 +649,4 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 ## Release 0.8
 
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
+- `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.

@@ -4,9 +4,12 @@ import argparse
 import collections
 import json
 import math
+import os
 import statistics
 import subprocess
 import sys
+
+import pytest
 
 import query_check
 from day import plan
@@ -23,7 +26,7 @@ def working_day(*arguments):
 def draw(**changes):
     options = dict(seed=1, seconds=600, servers=80, labs=None, particles=2_000_000, threads=1, keep_every=100,
                    warm_up_steps=20, speeds=True, delays=True, faults=True, researchers=True, fault_every=35,
-                   researcher_count=200, load=1, busy=False, wander=False)
+                   researcher_count=200, load=1, busy=False, wander=False, guests=0)
     return plan.draw(argparse.Namespace(**options | changes))
 
 
@@ -74,6 +77,7 @@ def test_the_busy_day_has_its_pages_and_scripts_answered(start_pool):
     assert all(row["unanswered"] == 0 for row in kinds.values())
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for its network")
 def test_a_short_day_gives_a_figure_only_if_its_digests_are_right(tmp_path):
     logs = tmp_path / "logs"
     day = working_day("local", "--program", BINARY, "--servers", 3, "--particles", 1e4, "--seconds", 4, "--seed", 1,
