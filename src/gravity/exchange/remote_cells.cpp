@@ -247,6 +247,7 @@ Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
 }
 
 void RemoteCells::attach(const Cell& stub, const Cell& whole) {
+  if (!stub.is_stub()) return;  // Another owner of a shared bucket was quicker.
   if (whole.is_stub() || !have_same_form(whole, stub))
     throw DataError("a reply does not hold the cell that was asked for");
   if (!have_same_moments(whole, stub)) {
@@ -293,11 +294,11 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   });
 }
 
-// A node is left out if the top has a coarser one in its place, or if it is a bucket that came from its other owner.
+// A node is left out if the top has a coarser one in its place.
 void RemoteCells::place_early_cells() {
   for (auto& [server, peer] : peers_) {
     for (const auto& [name, whole] : std::exchange(peer.unplaced, {})) {
-      if (const Cell* stub = top_->find(name); stub != nullptr && stub->is_stub()) attach(*stub, whole);
+      if (const Cell* stub = top_->find(name); stub != nullptr) attach(*stub, whole);
     }
   }
 }

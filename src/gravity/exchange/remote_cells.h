@@ -9,6 +9,9 @@
 // by the top of its last pass and names no cells, and the peer answers from the nodes that it has published. So most
 // bytes travel while both wait for the slowest server. The true top then shows what is still to be asked for.
 //
+// Several owners of a shared bucket may send it. A cell keeps the first contents that come, so the tree only grows, and
+// at the end it has all that the walk has used. The sample for an audit (audit.h) is cut from that tree.
+//
 // The moments of a stub must be those that follow from what is later sent to fill it. If they are not, the cell is a
 // *misfit*, and some server computes wrongly. The walk goes on all the same, so that audits can show which one it is.
 #pragma once
