@@ -260,7 +260,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
-- [Under `ulimit -v`, one token can keep other researchers out (open)](bug-one-token-takes-all-threads.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](bug-small-runs-pass-their-cores.md)

@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "platform/machine.h"
 #include "world/physics.h"
 
 namespace driftwell {
@@ -28,6 +29,7 @@ void fill_character_cache() {
 }
 
 int run_program(int argc, char** argv) {
+  fix_size_of_stacks();
   fill_character_cache();
   // Standard output is kept for results.
   spdlog::set_default_logger(spdlog::stderr_color_mt("driftwell"));

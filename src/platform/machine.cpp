@@ -19,6 +19,9 @@
 namespace driftwell {
 namespace {
 
+// Each thread's stack counts whole against the address space.
+constexpr uint64_t kStackBytes = 8 << 20;
+
 std::string first_line(const char* path) {
   std::string line;
   std::getline(std::ifstream(path), line);
@@ -31,16 +34,6 @@ uint64_t limit_on_address_space() {
   ::getrlimit(RLIMIT_AS, &all);
   ::getrlimit(RLIMIT_DATA, &data);
   return std::min(all.rlim_cur, data.rlim_cur);
-}
-
-// Each thread's stack counts whole against the address space.
-uint64_t bytes_of_a_stack() {
-  size_t bytes = 8 << 20;
-  pthread_attr_t defaults;
-  if (::pthread_getattr_default_np(&defaults) != 0) return bytes;
-  ::pthread_attr_getstacksize(&defaults, &bytes);
-  ::pthread_attr_destroy(&defaults);
-  return bytes;
 }
 
 // Grows the heap ahead of its use, which costs no memory, and asks for huge pages there. Most kernels give them only to
@@ -73,10 +66,18 @@ uint64_t physical_memory_bytes() { return static_cast<uint64_t>(::sysconf(_SC_PH
 
 uint64_t available_memory_bytes() { return std::min(physical_memory_bytes(), read_group_limits().memory_bytes); }
 
+void fix_size_of_stacks() {
+  pthread_attr_t defaults;
+  ::pthread_attr_init(&defaults);
+  ::pthread_attr_setstacksize(&defaults, kStackBytes);
+  ::pthread_setattr_default_np(&defaults);
+  ::pthread_attr_destroy(&defaults);
+}
+
 size_t max_threads_for_requests() {
   constexpr uint64_t kShareOfAddressSpace = 8, kLeastThreads = 24;
   const uint64_t limit = limit_on_address_space();
-  return limit == RLIM_INFINITY ? SIZE_MAX : std::max(limit / kShareOfAddressSpace / bytes_of_a_stack(), kLeastThreads);
+  return limit == RLIM_INFINITY ? SIZE_MAX : std::max(limit / kShareOfAddressSpace / kStackBytes, kLeastThreads);
 }
 
 uint64_t memory_bytes_for_this_process() {
@@ -84,7 +85,7 @@ uint64_t memory_bytes_for_this_process() {
   const uint64_t limit = limit_on_address_space();
   if (limit == RLIM_INFINITY) return available_memory_bytes();
   const uint64_t threads = kOtherThreads + max_threads_for_requests() + 2 * uint64_t{available_cores()};
-  const uint64_t stacks = threads * bytes_of_a_stack();
+  const uint64_t stacks = threads * kStackBytes;
   return std::min(available_memory_bytes(), limit - std::min(stacks, limit / 4 * 3));
 }
 

@@ -23,6 +23,10 @@ size_t max_threads_for_requests();
 // What a server that may use this much memory offers to runs. The rest is for the process itself and for its clients.
 uint64_t memory_for_particles(uint64_t memory_bytes);
 
+// Gives all later threads stacks of the size with which the figures above reckon. They would otherwise follow
+// `ulimit -s`, which clusters raise for Fortran programs.
+void fix_size_of_stacks();
+
 void allow_many_open_files();
 // How many files and sockets this process may have open at once.
 size_t max_open_files();

@@ -520,8 +520,10 @@ void HttpConnection::handle() {
   if (route.async_handler && !exchange.sender.covers_body) {
     return run_async_handler(route, std::move(exchange.request), make_responder());
   }
-  if (exchange.sender.caller.role < Role::administrator && jobs_of_caller().is_crowded()) {
-    return send(as_refusal(error_response(429, "this server has no thread for another request; wait, or ask another")));
+  const Caller& caller = exchange.sender.caller;
+  if (caller.role < Role::administrator && !jobs_of_caller().has_room_for(caller.name)) {
+    return send(
+        as_refusal(error_response(429, "this server has no more threads for this client; wait, or ask another")));
   }
   start_job([&route, request = std::move(exchange.request), covers_body = exchange.sender.covers_body,
              knows_chunks = exchange.parser.get().version() >= 11, budget = exchange.budget,
@@ -547,7 +549,8 @@ BlockingJobs& HttpConnection::jobs_of_caller() {
 
 void HttpConnection::start_job(std::function<void()> job) {
   try {
-    jobs_of_caller().start([job = std::move(job), reservation = exchange_->request_reservation] { job(); });
+    jobs_of_caller().start(exchange_->sender.caller.name,
+                           [job = std::move(job), reservation = exchange_->request_reservation] { job(); });
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for a request: {}", error.what());
     close();

@@ -26,20 +26,23 @@ BlockingJobs::~BlockingJobs() {
   has_work_.notify_all();
 }
 
-void BlockingJobs::start(std::function<void()> job) {
+void BlockingJobs::start(const std::string& owner, std::function<void()> job) {
   std::unique_lock lock(mutex_);
   if (jobs_.size() >= free_threads_ && busy_threads_ + free_threads_ < max_threads_) {
     threads_.push_back(std::async(std::launch::async, [this] { work(); }));
     ++free_threads_;
   }
-  jobs_.push_back(std::move(job));
+  jobs_.push_back({owner, std::move(job)});
+  ++jobs_of_owner_[owner];
   lock.unlock();
   has_work_.notify_one();
 }
 
-bool BlockingJobs::is_crowded() {
+bool BlockingJobs::has_room_for(const std::string& owner) {
   const std::lock_guard lock(mutex_);
-  return busy_threads_ + jobs_.size() >= max_threads_ - max_threads_ / http_params::kOperatorShareOfThreads;
+  const auto found = jobs_of_owner_.find(owner);
+  const size_t own = found == jobs_of_owner_.end() ? 0 : found->second;
+  return busy_threads_ + jobs_.size() + own < max_threads_ - max_threads_ / http_params::kOperatorShareOfThreads;
 }
 
 void BlockingJobs::work() {
@@ -50,13 +53,14 @@ void BlockingJobs::work() {
     has_work_.wait_for(lock, http_params::kThreadIdleTime, [this] { return stopping_ || !jobs_.empty(); });
     --free_threads_;
     if (jobs_.empty()) return;
-    std::function<void()> job = std::move(jobs_.front());
+    Job job = std::move(jobs_.front());
     jobs_.pop_front();
     ++busy_threads_;
     lock.unlock();
-    job();
-    job = nullptr;  // It may hold memory and reservations.
+    job.run();
+    job.run = nullptr;  // It may hold memory and reservations.
     lock.lock();
+    if (--jobs_of_owner_[job.owner] == 0) jobs_of_owner_.erase(job.owner);
     --busy_threads_;
     ++free_threads_;
   }

@@ -7,8 +7,10 @@
 #include <functional>
 #include <future>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 
 namespace driftwell {
 
@@ -35,20 +37,27 @@ class BlockingJobs {
   ~BlockingJobs();
 
   // Throws std::system_error if the system has no thread to give.
-  void start(std::function<void()> job);
-  // Whether no more than the operators' part of the threads is left.
-  bool is_crowded();
+  void start(const std::string& owner, std::function<void()> job);
+  // Whether that owner has fewer jobs than there are threads left, apart from the operators' part. So no owner takes
+  // over half of what the others leave (Choudhury and Hahne 1998), and one with no job gets any thread that is left.
+  bool has_room_for(const std::string& owner);
   // Frees what is left of the threads that have ended.
   void reap();
 
  private:
+  struct Job {
+    std::string owner;
+    std::function<void()> run;
+  };
+
   void work();
 
   const size_t max_threads_;
   const int niceness_;
   std::mutex mutex_;
   std::condition_variable has_work_;
-  std::deque<std::function<void()>> jobs_;  // There is a free thread for each, unless no more may be started.
+  std::deque<Job> jobs_;                         // There is a free thread for each, unless no more may be started.
+  std::map<std::string, size_t> jobs_of_owner_;  // Waiting or running. It lists no owner without one.
   size_t busy_threads_ = 0;
   size_t free_threads_ = 0;
   bool stopping_ = false;
