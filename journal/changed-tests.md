@@ -649,3 +649,4 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 ## Release 0.8
 
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
+- The test of one token taking all threads left `tests/known_issues`, and now demands what it expected to fail ("Demand that long polls keep no other token out"). It waited for exactly step 1 of a run that goes on, which it could miss, and now waits for any step. It also checks that the polls reach their limit. Review pending.

@@ -1,13 +1,11 @@
-"""Under `ulimit -v`, one token's long polls should leave threads for other tokens."""
+"""Under `ulimit -v`, one token's long polls leave threads for other tokens."""
 
 import resource
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.consortium import Consortium
-from support.known_issue import known_issue
-from support.program import BINARY
-from support.stored_steps import wait_for_step
+from support.program import BINARY, wait_until
 
 
 def test_long_polls_keep_no_other_token_out(tmp_path):
@@ -22,7 +20,7 @@ def test_long_polls_keep_no_other_token_out(tmp_path):
         labs.wait_for_members(*"abc")
         ada, bob = (labs.operate("token", name).stdout.strip() for name in ("ada", "bob"))
         labs.operate("submit", "--ic", "plummer:n=2000")
-        wait_for_step(labs, 1)
+        wait_until(lambda: labs.request_succeeds("a", "/v1/steps/latest"), "a step")
         labs.operate("pause")
         with ThreadPoolExecutor(30) as threads:
             polls = [threads.submit(labs.request, "a", "/v1/history?from=1000000&wait=5", token=ada) for _ in range(30)]
@@ -30,5 +28,5 @@ def test_long_polls_keep_no_other_token_out(tmp_path):
             while not all(poll.done() for poll in polls):
                 statuses.add(labs.request("a", "/v1/status", token=bob).status)
                 time.sleep(0.2)
-        with known_issue("one-token-takes-all-threads", always=False):
-            assert 429 not in statuses
+        assert 429 not in statuses
+        assert {poll.result().status for poll in polls} == {200, 429}
