@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cmath>
+#include <optional>
 #include <vector>
 
 #include "query/answers/step_reader.h"
@@ -30,6 +31,12 @@ class Cells {
   // For sums that have been gathered already.
   Cells(const pb::Binning& binning, const Grid& grid, Sums sums) : layout_(binning, grid), sums_(std::move(sums)) {}
 
+  // The same with equal masses for all particles. The binning must have counts, fine masses and moments.
+  static Cells by_count(StepReader& reader, const pb::Selection& selection, pb::Binning binning);
+  // If any cell holds only massless particles, this scans again, so that `mean` and `dispersion` go by count there.
+  // It takes what the cells were made from.
+  void average_tracers(StepReader& reader, const pb::Selection& selection, const pb::Binning& binning);
+
   template <class Formula>
   auto each(const Formula& formula) const {
     std::vector<decltype(formula(0))> values(layout_.cells());
@@ -39,10 +46,10 @@ class Cells {
   uint64_t count(size_t cell) const { return layout_.count(sums_, cell); }
   double mass(size_t cell) const { return layout_.mass(sums_, cell); }
   double moment(size_t cell, size_t which) const { return layout_.moment(sums_, cell, which); }
-  // The moment over the mass. It is NaN in a cell with no mass.
-  double mean(size_t cell, size_t which) const { return mass(cell) > 0 ? moment(cell, which) / mass(cell) : NAN; }
+  // The moment over the mass. It is NaN in a cell with no mass, unless `average_tracers` has found particles there.
+  double mean(size_t cell, size_t which) const;
   // For the two moments from `which` on that `add_mean_and_dispersion` has added.
-  double dispersion(size_t cell, size_t which) const { return layout_.dispersion(sums_, cell, which); }
+  double dispersion(size_t cell, size_t which) const;
   // How many cells have a count or a mass.
   size_t occupied() const;
   std::vector<uint64_t> counts() const {
@@ -53,8 +60,11 @@ class Cells {
   }
 
  private:
+  const Sums& sums_for_means(size_t cell) const { return by_count_ && mass(cell) == 0 ? *by_count_ : sums_; }
+
   BinLayout layout_;
   Sums sums_;
+  std::optional<Sums> by_count_;
 };
 
 }  // namespace driftwell

@@ -32,7 +32,7 @@ pb::Binning read_frame(Parameters& parameters);
 // read it before its selection.
 void read_cuts(Parameters& parameters, pb::Selection& selection);
 
-// The mass-weighted means and dispersions that the parameter `mean` asks for.
+// The means and dispersions that the parameter `mean` asks for, weighted as `Cells::mean` does it.
 class Means {
  public:
   // Adds the moments that they need to the binning, which has or will have so many cells.
@@ -41,7 +41,7 @@ class Means {
   bool empty() const { return names_.empty(); }
   // What a cell weighs in memory with these, in the units of Room::admit_wide.
   uint64_t weight_of_cell() const;
-  // Appends mean_NAME and dispersion_NAME for each. They are NaN in cells with no mass.
+  // Appends mean_NAME and dispersion_NAME for each. They are NaN in empty cells.
   void append(const Cells& cells, const std::vector<uint64_t>& shape, std::vector<Array>& arrays) const;
 
  private:

@@ -144,7 +144,9 @@ Cells project(StepReader& reader, pb::Selection selection, const pb::Binning& bi
     if (axis.direction().empty()) reach[axis.quantity() - pb::QUANTITY_X] = axis.high();
   }
   if (selection.box().empty() && !ReferenceFrame::of(binning).is_rotated) confine(selection, binning, reach);
-  return {reader, selection, binning};
+  Cells pixels(reader, selection, binning);
+  pixels.average_tracers(reader, selection, binning);
+  return pixels;
 }
 
 struct Exposure {

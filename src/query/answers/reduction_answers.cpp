@@ -30,8 +30,12 @@ T total(const std::vector<T>& values) {
   return std::accumulate(values.begin(), values.end(), T{});
 }
 
+double total_moment(const Cells& cells, size_t which) {
+  return total(cells.each([&](size_t cell) { return cells.moment(cell, which); }));
+}
+
 void add_velocity_profiles(const Cells& cells, std::vector<Array>& arrays) {
-  const auto mean = [&](size_t cell, size_t which) { return cells.moment(cell, which) / cells.mass(cell); };
+  const auto mean = [&](size_t cell, size_t which) { return cells.mean(cell, which); };
   const auto root = [](double square) { return std::sqrt(square < 0 ? 0 : square); };
   arrays.push_back(make_array("radial_velocity", cells.each([&](size_t cell) { return mean(cell, 0); })));
   arrays.push_back(make_array("radial_dispersion", cells.each([&](size_t cell) { return cells.dispersion(cell, 0); })));
@@ -44,14 +48,14 @@ void add_fourier_terms(const Cells& rings, size_t bins, size_t first_moment, siz
                        std::vector<Array>& arrays) {
   std::vector<double> amplitudes, phases;
   for (size_t ring = 0; ring < bins; ++ring) {
-    const bool has_mass = rings.mass(ring) > 0;
-    amplitudes.push_back(has_mass ? 1 : NAN);
-    phases.push_back(has_mass ? 0 : NAN);
+    const bool has_any = rings.count(ring) > 0;
+    amplitudes.push_back(has_any ? 1 : NAN);
+    phases.push_back(has_any ? 0 : NAN);
     for (size_t m = 1; m <= harmonics; ++m) {
       const size_t moment = first_moment + 2 * (m - 1);
       const double cosine = rings.mean(ring, moment), sine = rings.mean(ring, moment + 1);
-      amplitudes.push_back(has_mass ? std::sqrt(cosine * cosine + sine * sine) : NAN);
-      phases.push_back(has_mass ? portable::atan2(sine, cosine) / static_cast<double>(m) : NAN);
+      amplitudes.push_back(has_any ? std::sqrt(cosine * cosine + sine * sine) : NAN);
+      phases.push_back(has_any ? portable::atan2(sine, cosine) / static_cast<double>(m) : NAN);
     }
   }
   arrays.push_back(make_array("fourier_amplitude", std::move(amplitudes), {bins, harmonics + 1}));
@@ -82,17 +86,20 @@ Answerer ask_sums(Parameters& parameters) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);
     const Cells types(reader, selection, binning);
     const double mass = total(types.masses());
-    const auto sum = [&](size_t which) {
-      return total(types.each([&](size_t type) { return types.moment(type, which); }));
-    };
     // The centre of mass and its velocity are given in the run's coordinates, so that they can define another frame.
+    const bool are_tracers = mass == 0 && total(types.counts()) > 0;
+    const Cells weighted = are_tracers ? Cells::by_count(reader, selection, binning) : types;
+    const double weight = total(weighted.masses());
     const ReferenceFrame frame = ReferenceFrame::of(binning);
-    const Vector mass_moment = frame.to_run_axes({sum(0), sum(1), sum(2)});
-    const Vector run_momentum = frame.to_run_axes({sum(3), sum(4), sum(5)});
+    const auto in_run_axes = [&](size_t x) {
+      return frame.to_run_axes(
+          {total_moment(weighted, x), total_moment(weighted, x + 1), total_moment(weighted, x + 2)});
+    };
+    const auto sum = [&](size_t which) { return total_moment(types, which); };
     std::vector<double> centre, velocity, momentum, angular_momentum;
     for (int axis = 0; axis < 3; ++axis) {
-      centre.push_back(frame.centre[axis] + mass_moment[axis] / mass);
-      velocity.push_back(frame.velocity[axis] + run_momentum[axis] / mass);
+      centre.push_back(frame.centre[axis] + in_run_axes(0)[axis] / weight);
+      velocity.push_back(frame.velocity[axis] + in_run_axes(3)[axis] / weight);
       momentum.push_back(sum(3 + axis));
       angular_momentum.push_back(sum(6 + axis));
     }
@@ -144,7 +151,8 @@ Answerer ask_profile(Parameters& parameters) {
 
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);
-    const Cells cells(reader, selection, binning);
+    Cells cells(reader, selection, binning);
+    cells.average_tracers(reader, selection, binning);
     const std::vector<double> edges = edges_of(binning.axes(0));
     std::vector<Array> arrays{make_array("edges", edges), make_array("count", cells.counts()),
                               make_array("mass", cells.masses()), density_profile(cells, edges, rings)};
@@ -181,7 +189,8 @@ Answerer ask_histogram(Parameters& parameters) {
     constexpr uint64_t kSetsOfSums = 4;
     const Admission::Ticket ticket = room.admit_wide(
         reader, selection, shape.size() == 2 ? (1 + kSetsOfSums * means.weight_of_cell()) * shape[0] * shape[1] : 0);
-    const Cells cells(reader, selection, binning);
+    Cells cells(reader, selection, binning);
+    cells.average_tracers(reader, selection, binning);
     if (format == "png") {
       const auto mass_at = [&](size_t pixel) { return cells.mass(pixel % shape[0] * shape[1] + pixel / shape[0]); };
       HttpResponse picture;

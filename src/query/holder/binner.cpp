@@ -222,7 +222,7 @@ BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
       stride_(count_words_ + mass_words_),
       moments_(binning.moments_size()),
       mass_quantum_(std::ldexp(grid.mass_scale, -kCoarseBits)) {
-  bool sound = mass_words_ <= 2 && moments_ <= pb::Quantity_ARRAYSIZE;
+  bool sound = (moments_ > 0 || !binning.equal_masses()) && mass_words_ <= 2 && moments_ <= pb::Quantity_ARRAYSIZE;
   for (const auto& axis : binning.axes()) {
     cells_ *= axis.bins();
     sound = sound && is_sound(axis) && cells_ <= kMaxCells && cells_ * moments_ <= kMaxMomentsInAllCells;
@@ -236,6 +236,9 @@ BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
 Sums BinLayout::empty_sums() const {
   return {std::vector<uint64_t>(cells_ * stride_), std::vector<ReproducibleSum>(cells_ * moments_)};
 }
+
+// The sums then have room for 2^40 particles.
+double BinLayout::equal_mass() const { return std::ldexp(mass_quantum_, kCoarseBits - 40); }
 
 double BinLayout::mass(const Sums& sums, size_t cell) const {
   const uint64_t* words = &sums.words[cell * stride_ + count_words_];
@@ -294,6 +297,12 @@ Bytes Binner::encode_sums() {
   }
   const size_t stride = has_summed_words_ ? layout_.stride_ : 0;
   return driftwell::encode_sums(layout_.words(), words_, first_cell_ * stride, end_cell_ * stride, moments_, counted);
+}
+
+const double* Binner::masses_in_hand(Column& room) {
+  if (!binning_.equal_masses()) return columns_.masses(room);
+  std::fill_n(room.begin(), columns_.size(), layout_.equal_mass());
+  return room.data();
 }
 
 // Null if that mass is one too many.
@@ -434,7 +443,7 @@ bool Binner::find_counters(uint8_t* which) {
   constexpr uint8_t kUnknown = kMaxCountedMasses;
   const size_t size = columns_.size();
   Column masses;
-  const double* const mass = columns_.masses(masses);
+  const double* const mass = masses_in_hand(masses);
   std::fill_n(which, size, kUnknown);
   for (const void* next = which; next != nullptr; next = std::memchr(which, kUnknown, size)) {
     const double own = mass[static_cast<const uint8_t*>(next) - which];
@@ -476,7 +485,7 @@ void Binner::add_words() {
   std::array<int64_t, kSelectionBlock> whole, fine;
   if constexpr (kMassWords > 0) {
     Column masses;
-    vectorized([&whole, &fine, size, mass = columns_.masses(masses), scale = 1 / layout_.mass_quantum_] {
+    vectorized([&whole, &fine, size, mass = masses_in_hand(masses), scale = 1 / layout_.mass_quantum_] {
 #pragma omp simd
       for (size_t i = 0; i < size; ++i) {
         whole[i] = coarse_part(mass[i] * scale);
@@ -541,7 +550,7 @@ void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
   const bool is_sorted = order_.size() == columns_.size() && end_cell - first_cell == 1;
 
   Column masses, unsorted, terms;
-  const double* mass = columns_.masses(masses);
+  const double* mass = masses_in_hand(masses);
   if (binning_.for_dispersions()) {
     fill_column(masses.data(), columns_.size(),
                 [mass, quantum = layout_.mass_quantum_](size_t i) { return as_counted(mass[i], quantum); });

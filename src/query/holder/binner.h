@@ -44,6 +44,9 @@ class BinLayout {
   size_t moments() const { return cells_ * moments_; }
   Sums empty_sums() const;
 
+  // What each particle weighs in a binning with `equal_masses`. It is the step of the first word times a power of two.
+  double equal_mass() const;
+
   uint64_t count(const Sums& sums, size_t cell) const { return sums.words[cell * stride_]; }
   double mass(const Sums& sums, size_t cell) const;
   double moment(const Sums& sums, size_t cell, size_t which) const {
@@ -93,6 +96,7 @@ class Binner final : public ScanVisitor {
   // Enough for three galaxies of three components and a black hole each.
   static constexpr size_t kMaxCountedMasses = 12;
 
+  const double* masses_in_hand(Column& room);
   CellCounter* counter_for(double mass);
   std::vector<uint64_t> words_of_particle(double mass) const;
   uint64_t* summed_words();
