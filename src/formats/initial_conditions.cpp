@@ -356,8 +356,11 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
                     "compute from it is no more sound, and is marked too",
                     ic));
   }
-  if (exported && !found.unedited_export)
+  if (exported && header.provenance->digest == Digest{}) {
+    spdlog::info("{} holds a selection from a step, and is taken as it reads", ic);
+  } else if (exported && !found.unedited_export) {
     spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
+  }
   initial.count = extent.count;
   initial.sample = sample_keys(found.survey, grid);
   initial.read = [source, ic, grid, restore, expected = found.fingerprint](const InitialConditions::Sink& sink) {
