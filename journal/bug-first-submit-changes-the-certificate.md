@@ -6,4 +6,4 @@
 
 **The likely cause,** by reading. `submit` certifies the host, and the server then makes a new certificate.
 
-**What was tried.** No fix, for lack of time. No test shows it yet.
+**What was tried.** No fix. The certificate must change, since other clients need it to name the host, and a browser's exception holds for one certificate. A page cannot tell a refused certificate from a dead server, so over `https` its notice now advises a reload. An invitation with `--hosts` avoids the change. No test shows it yet.

@@ -1,14 +1,15 @@
 // The pool's public HTTP API, from whichever of its servers answers.
 
 const TOKEN_KEY = 'driftwell token';
-const TIMEOUT_MS = 4000;
+const TIMEOUT_MS = 15000;
 const HOME_TURN = 4;
 
 export class ApiError extends Error {
-  // A status of 0 means that there was no whole answer.
-  constructor(status, message) {
+  // A status of 0 means that there was no whole answer. `base` is the URL of the server that was asked.
+  constructor(status, message, base) {
     super(message);
     this.status = status;
+    this.base = base;
   }
 }
 
@@ -18,10 +19,16 @@ export class Api {
   #bases = [new URL('.', location).href.slice(0, -1)];  // The first is the one to ask.
   #members = new Set();  // The URLs that the last status listed.
   #calls = new Set();  // Those under way, each as {base, controller}.
+  // When each server last answered, the most recent last. One that has since been silent is left out.
+  #heard = new Map();
 
-  // The URL of the server that is being asked.
-  get base() {
-    return this.#bases[0];
+  // The URL of the server that answered last, unless all that have answered have since been silent.
+  get liveBase() {
+    return [...this.#heard.keys()].at(-1);
+  }
+
+  isLive(base) {
+    return this.#heard.has(base);
   }
 
   get token() {
@@ -47,6 +54,7 @@ export class Api {
     const members = new Set(urls);
     const staying = this.#bases.filter((base) => members.has(base) || !this.#members.has(base));
     if (staying.length) this.#bases = staying;
+    for (const base of this.#heard.keys()) if (!this.#bases.includes(base)) this.#heard.delete(base);
     this.#members = members;
     const known = new Set(this.#bases);
     for (const url of urls) {
@@ -64,12 +72,21 @@ export class Api {
     if (home > HOME_TURN) this.#bases.splice(HOME_TURN, 0, ...this.#bases.splice(home, 1));
   }
 
+  // Makes `liveBase` the next to be asked.
+  turnToLive() {
+    const index = this.#bases.indexOf(this.liveBase);
+    if (index > 0) this.#bases.unshift(...this.#bases.splice(index, 1));
+  }
+
   // Gives {headers, body}, or throws an ApiError. The next request after a failure goes to another server.
-  async get(path, parameters = {}, timeoutMs = TIMEOUT_MS) {
+  // A `signal` lets the caller withdraw the request, which is no failure of the server.
+  async get(path, parameters = {}, {timeoutMs = TIMEOUT_MS, signal} = {}) {
     // No header can hold other characters, such as those that a message adds to a link.
     if (!/^[ -~]*$/.test(this.token)) throw new ApiError(401, 'the token has a stray character');
-    const base = this.#bases[0], call = {base, controller: new AbortController()};
-    const timer = setTimeout(() => this.#giveUpOn(base), timeoutMs);
+    signal?.throwIfAborted();
+    const base = this.#bases[0], call = {base, began: performance.now(), controller: new AbortController()};
+    const timer = setTimeout(() => this.#giveUpOn(call), timeoutMs), withdraw = () => call.controller.abort();
+    signal?.addEventListener('abort', withdraw);
     this.#calls.add(call);
     try {
       const response = await fetch(`${base}/v1/${path}?${new URLSearchParams(parameters)}`, {
@@ -77,20 +94,28 @@ export class Api {
         cache: 'no-store',
         signal: call.controller.signal,
       });
-      if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
+      this.#heard.delete(base);
+      this.#heard.set(base, performance.now());
+      if (!response.ok) throw new ApiError(response.status, (await response.json()).error, base);
       return {headers: response.headers, body: await response.blob()};
     } catch (error) {
-      const failure = error instanceof ApiError ? error : new ApiError(0, 'no answer');
+      signal?.throwIfAborted();
+      const failure = error instanceof ApiError ? error : new ApiError(0, 'no answer', base);
+      if (failure.status === 0 && !call.controller.signal.aborted) this.#heard.delete(base);
       if ((failure.status === 0 || failure.status >= 500) && base === this.#bases[0]) this.moveOn();
       throw failure;
     } finally {
       clearTimeout(timer);
+      signal?.removeEventListener('abort', withdraw);
       this.#calls.delete(call);
     }
   }
 
-  // A server that hangs will not answer the more patient calls either.
-  #giveUpOn(base) {
+  // If its server has answered anything meanwhile, only this call is slow. Otherwise the server hangs, and will not
+  // answer the more patient calls either.
+  #giveUpOn({base, began, controller}) {
+    if (this.#heard.get(base) > began) return controller.abort();
+    this.#heard.delete(base);
     for (const call of this.#calls) if (call.base === base) call.controller.abort();
   }
 
@@ -99,11 +124,11 @@ export class Api {
   }
 
   // The same two methods, for the routes about one run. With no ID they are about the default run.
-  about(runId) {
+  about(runId, signal) {
     const prefix = runId ? `runs/${runId}/` : '';
     return {
-      get: (path, ...rest) => this.get(prefix + path, ...rest),
-      json: (path, ...rest) => this.json(prefix + path, ...rest),
+      get: (path, parameters, options) => this.get(prefix + path, parameters, {...options, signal}),
+      json: (path, parameters, options) => this.json(prefix + path, parameters, {...options, signal}),
     };
   }
 }

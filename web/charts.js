@@ -1,6 +1,6 @@
 // The energies against simulated time, the pace against the steps, and where the time of the last few steps went.
 
-import {element, find, pixelsPerRem, shape} from './dom.js';
+import {element, find, shape} from './dom.js';
 import {brief, duration, figure, percent, roundDown, scientific, timeUnitFor} from './format.js';
 
 const PACE_WINDOW = 12;  // Commits.
@@ -48,11 +48,11 @@ function ticksFor(values) {
 // `lines` maps a class of line to a value for each of `places`. The last line sets the scale and ends in a dot.
 // `zero` is the label of the place 0, which names their unit.
 function plot(svg, places, zero, lines, label) {
-  const main = Object.values(lines).at(-1), rem = pixelsPerRem();
+  const main = Object.values(lines).at(-1), em = parseFloat(getComputedStyle(svg).fontSize);
   if (places.length < 2 || !main.every(Number.isFinite)) return svg.replaceChildren();
   const ticks = ticksFor(main), [low, high] = [ticks[0], ticks.at(-1)];
-  const left = rem * (0.5 + 0.52 * Math.max(...ticks.map((tick) => label(tick).length)));
-  const top = 0.5 * rem, bottom = svg.clientHeight - 1.4 * rem, right = svg.clientWidth;
+  const left = em * (0.6 + 0.61 * Math.max(...ticks.map((tick) => label(tick).length)));
+  const top = 0.6 * em, bottom = svg.clientHeight - 1.65 * em, right = svg.clientWidth;
   const [first, last] = [Math.min(0, ...places), Math.max(0, ...places)];
   const x = (place) => left + (right - left) * (place - first) / (last - first);
   const y = (value) => bottom - (bottom - top) * (Math.min(value, high) - low) / (high - low);
@@ -62,13 +62,13 @@ function plot(svg, places, zero, lines, label) {
   svg.replaceChildren(
       ...ticks.flatMap((tick) => [
         shape('line', {x1: left, x2: right, y1: y(tick), y2: y(tick)}),
-        shape('text', {x: left - 0.5 * rem, y: y(tick) + 0.3 * rem, 'text-anchor': 'end'}, label(tick)),
+        shape('text', {x: left - 0.6 * em, y: y(tick) + 0.35 * em, 'text-anchor': 'end'}, label(tick)),
       ]),
       ...marks.map((mark) =>
-        shape('text', {x: x(mark), y: bottom + 1.3 * rem, 'text-anchor': 'middle'}, mark ? brief(mark) : zero)),
+        shape('text', {x: x(mark), y: bottom + 1.5 * em, 'text-anchor': 'middle'}, mark ? brief(mark) : zero)),
       ...Object.entries(lines).map(([name, values]) =>
         shape('polyline', {class: name, points: values.map((value, i) => [x(places[i]), y(value)]).join(' ')})),
-      shape('circle', {cx: x(places.at(-1)), cy: y(main.at(-1)), r: 0.22 * rem}));
+      shape('circle', {cx: x(places.at(-1)), cy: y(main.at(-1)), r: 0.26 * em}));
 }
 
 const sum = (values) => values.reduce((total, value) => total + value, 0);

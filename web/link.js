@@ -1,5 +1,7 @@
 // The run and the view as the fragment of a URL, such as #run=…&step=40&angles=30,20&centre=1,2,3&width=50.
 
+import {find} from './dom.js';
+
 // A fragment may have been cut short or edited, so whatever is malformed is left out.
 export function readLink() {
   const fields = new URLSearchParams(location.hash.slice(1).replaceAll('+', '%2B'));  // As in 1e+22.
@@ -18,6 +20,7 @@ export function readLink() {
     velocity: fields.get('velocity'),
     follow: /^\d+(,\d+)*$/.exec(fields.get('follow') ?? '')?.[0].split(','),
     offset: numbers('offset', 3),
+    wide: fields.get('wide'),
   };
 }
 
@@ -32,11 +35,50 @@ export function showInAddressBar(choices) {
   if (urlOf(choices) !== location.href) history.replaceState(null, '', urlOf(choices));
 }
 
-// `base` is the URL of a server that answers, which the page's own may no longer do.
-export function offerLink(base, choices) {
-  const dialog = document.querySelector('#link'), field = dialog.querySelector('input');
-  field.value = urlOf(choices, `${base}/`);
-  dialog.onsubmit = () => navigator.clipboard?.writeText(field.value).catch(() => {});  // It can be copied by hand too.
-  dialog.showModal();
-  field.select();
+// The dialog that offers a link. The link names a server that answers, which the page's own may no longer do.
+export class LinkDialog {
+  #dialog = find('#link');
+  #field = find('#link input');
+  #api;
+  #base = new URL('.', location).href.slice(0, -1);
+  #choices = {};
+
+  constructor(api) {
+    this.#api = api;
+    find('#link-close').addEventListener('click', () => this.#dialog.close());
+    this.#dialog.addEventListener('submit', (event) => {
+      event.preventDefault();
+      this.#copy();
+    });
+  }
+
+  offer(choices) {
+    this.#choices = choices;
+    this.#base = this.#api.liveBase ?? this.#base;
+    this.#dialog.showModal();
+    this.#fill();
+  }
+
+  // For whenever the page may have found a server dead.
+  update() {
+    if (!this.#dialog.open || this.#api.isLive(this.#base) || !this.#api.liveBase) return;
+    this.#base = this.#api.liveBase;
+    this.#fill();
+  }
+
+  #fill() {
+    this.#field.value = urlOf(this.#choices, `${this.#base}/`);
+    this.#field.select();
+    find('#link-result').textContent = this.#api.isLive(this.#base) ? '' : 'This link’s server does not answer now.';
+  }
+
+  async #copy() {
+    try {
+      await navigator.clipboard.writeText(this.#field.value);
+      find('#link-result').textContent = 'Copied.';
+    } catch {
+      this.#field.select();
+      find('#link-result').textContent = 'The browser does not let this page copy. The link is selected, so copy it by hand.';
+    }
+  }
 }

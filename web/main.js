@@ -4,24 +4,26 @@ import {Api, ApiError} from './api.js';
 import {showHistory, showPhases} from './charts.js';
 import {RunChooser} from './chooser.js';
 import {find, sleep} from './dom.js';
-import {offerLink, readLink, showInAddressBar} from './link.js';
+import {LinkDialog, readLink, showInAddressBar} from './link.js';
 import {PoolPanel} from './pool.js';
 import {Sky} from './sky.js';
 import {clearSummary, showOffline, showSummary} from './summary.js';
 
 const STATUS_REST_MS = 700, REST_MS_PER_SERVER = 2;  // A large pool's status is large.
 const RETRY_MS = 300;
+const SIGN_OF_LIFE = {timeoutMs: 4000};  // For the status, by which a hung server is found out.
 const HISTORY_REST_MS = 2500, HISTORY_POINTS = 240;
 const RUNS_REST_MS = 2000;
 const OFFLINE_AFTER_FAILURES = 5;
 
-const api = new Api(), sky = new Sky(api), pool = new PoolPanel();
+const api = new Api(), sky = new Sky(api), pool = new PoolPanel(), linkDialog = new LinkDialog(api);
 const chooser = new RunChooser(() => {
-  goneRun = '';
+  goneRun = null;
   wake();
 });
 let status = null, runs = [], commits = [], plotted = '', wake = () => {};
-let goneRun = '';  // Says which run has gone from under the viewer, until they click on that or choose another.
+// {id, text}: says which run has gone from under the viewer, until they click on that or choose another.
+let goneRun = null;
 
 function askForToken(complaint) {
   const door = find('#door');
@@ -51,7 +53,8 @@ function show(news) {
   if (news.run?.id !== status?.run?.id) plot([], '');
   status = isBehind ? {...news, step: status.step} : news;
   if (chooser.chosenId && status.run) chooser.choose(status.run.id);  // A link may have given its name.
-  showSummary(status, goneRun);
+  if (goneRun?.id === status.run?.id) goneRun = null;  // Its replacement has failed to start.
+  showSummary(status, goneRun?.text);
   showPhases(status);
   pool.update(status);
   sky.update(status);
@@ -61,7 +64,7 @@ function show(news) {
 function openLink() {
   api.takeTokenFromLink();
   const {run, ...view} = readLink();
-  goneRun = '';
+  goneRun = null;
   chooser.choose(run);
   sky.open(view);
   wake();
@@ -71,19 +74,26 @@ const sayGone = ({name}) => `The run “${name}” has been deleted or replaced`
 
 function leaveMissingRun() {
   const {chosenId} = chooser;
-  goneRun = chosenId === status?.run?.id ? sayGone(status.run) : `There is no run “${chosenId}”, or it has been deleted`;
+  const text = chosenId === status?.run?.id ? sayGone(status.run) : `There is no run “${chosenId}”, or it has been deleted`;
+  goneRun = {id: chosenId, text};
   chooser.choose('');
   sky.open({});
 }
 
-// The default run changes when a newer one begins, and also when the one on show goes.
-async function checkFormerDefault(former) {
-  for (; !chooser.chosenId; await sleep(RUNS_REST_MS)) {
+// The default run changes when a newer one begins, and also when the one on show goes. A run that is replaced lasts
+// until its replacement has computed a step.
+async function checkFormerDefault(former, successor) {
+  const notice = {id: former.id, text: `The run “${former.name}” is being replaced`};
+  const isReplaced = successor?.replaces === former.id;
+  if (isReplaced) goneRun = notice;
+  for (; isReplaced ? goneRun === notice : !chooser.chosenId; await sleep(RUNS_REST_MS)) {
     try {
-      return await api.about(former.id).json('status');
+      await api.about(former.id).json('status');
+      if (!isReplaced) return;
     } catch (error) {
       if (error.status !== 404) continue;
-      goneRun = sayGone(former);
+      notice.text = sayGone(former);
+      if (!isReplaced) goneRun = notice;
       return wake();
     }
   }
@@ -99,8 +109,10 @@ function forgetOtherRun() {
   sky.update(status);
 }
 
-function goOffline(error) {
-  showOffline(error);
+// A `refusal` says what the pool waits for, so it stays on show until its server is found dead too.
+function goOffline(error, refusal) {
+  if (error.status === 0) api.turnToLive();
+  showOffline(api.isLive(refusal?.base) ? refusal : null, api.liveBase !== undefined);
   pool.clear();
   chooser.forgetStages();
 }
@@ -108,22 +120,22 @@ function goOffline(error) {
 async function followStatus() {
   for (let failures = 0, refusal = null, followsDefault = false; ;) {
     try {
-      const {chosenId} = chooser, news = await api.about(chosenId).json('status');
+      const {chosenId} = chooser, news = await api.about(chosenId).json('status', {}, SIGN_OF_LIFE);
       if (chosenId !== chooser.chosenId) continue;
-      if (followsDefault && status?.run && status.run.id !== news.run?.id) checkFormerDefault(status.run);
+      if (followsDefault && status?.run && status.run.id !== news.run?.id) checkFormerDefault(status.run, news.run);
       show(news);
       followsDefault = !chosenId;
       failures = 0;
       refusal = null;
     } catch (error) {
-      // A refusal says what the pool waits for, so it stays on show while the other servers are tried.
-      if (error.status >= 500) refusal = {error, until: failures + OFFLINE_AFTER_FAILURES + 2 * (status?.servers.length ?? 0)};
+      if (error.status && ![401, 404].includes(error.status)) refusal = error;
       if (!(error instanceof ApiError)) reportError(error);
       else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
       else if (error.status === 404 && chooser.chosenId) leaveMissingRun();
-      else if (++failures >= OFFLINE_AFTER_FAILURES) goOffline(failures < refusal?.until ? refusal.error : error);
+      else if (++failures >= OFFLINE_AFTER_FAILURES) goOffline(error, refusal);
       forgetOtherRun();
     }
+    linkDialog.update();
     const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
     const restMs = isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0);
     await Promise.race([sleep(restMs), new Promise((resolve) => (wake = resolve))]);
@@ -169,14 +181,14 @@ async function followHistory() {
 
 find('#door form').addEventListener('submit', () => (api.token = find('#door input').value));
 find('#notice').addEventListener('click', () => {
-  goneRun = '';
+  goneRun = null;
   wake();
 });
 addEventListener('hashchange', () => {
   openLink();
   find('#door').close();
 });
-find('#share').addEventListener('click', () => offerLink(api.base, {run: status?.run?.id, ...sky.choices(true)}));
+find('#share').addEventListener('click', () => linkDialog.offer({run: status?.run?.id, ...sky.choices(true)}));
 openLink();
 followStatus();
 followRuns();

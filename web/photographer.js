@@ -10,7 +10,6 @@ const VELOCITY_PIXELS = [4, 8, 16], MAX_VELOCITY_CELLS = 40000;  // The finest o
 const MARGIN = 1.3;        // Around the API's own framing, as room for tidal tails.
 const WHITE_SHARE = 0.6;   // Of the peak density.
 const WHITE_EASING = 0.35; // How far the exposure follows the peak from one step to the next.
-export const PICTURE_TIMEOUT_MS = 15000;
 const MAX_REMEMBERED = 256;
 const CENTRE_STEP_PIXELS = 64, SIDE_STEP_PIXELS = 128;
 
@@ -63,7 +62,7 @@ export class Photographer {
     const lengthPerPixel = view.width / size[0];
     const {centre, width, pixels} = snap(view.centre, size.map((side) => side * lengthPerPixel), lengthPerPixel / scale);
     if (view.showsVelocity) return {centre, width, layers: [await this.#mapVelocities(step, view, centre, width, pixels)]};
-    // The exposure is eased only in a movie, where it would flicker. Any other picture is always the same.
+    // The exposure is eased only during Play, where it would flicker. Any other picture is always the same.
     const look = String([axis, view.width, view.types]);
     if (!view.isMovie || !(step > this.#last.step) || look !== this.#last.look) this.#whites.clear();
     this.#last = {step, look};
@@ -83,7 +82,7 @@ export class Photographer {
     const answer = await this.#api.json(`steps/${step}/projection`, {
       axis: axis === 'y' ? [0, -1, 0] : axis, centre, width, pixels: pixels.map((side) => side / pixel),
       types: lightOf(types), mean: 'vlos', format: 'json', exact: false,
-    }, PICTURE_TIMEOUT_MS);
+    });
     // The map reaches beyond the window. This is the window in its cells, from its middle to the right and down.
     const cell = width / pixels[0] * pixel;
     const middle = view.screen.map((direction) => dot(minus(view.centre, centre), direction) / cell);
@@ -101,8 +100,7 @@ export class Photographer {
   async #project(step, parameters) {
     const key = JSON.stringify([step, parameters]);
     const answer = this.#remembered.get(key) ??
-        await this.#api.get(`steps/${step}/projection`, {...parameters, palette: 'grey', exact: false},
-                            PICTURE_TIMEOUT_MS);
+        await this.#api.get(`steps/${step}/projection`, {...parameters, palette: 'grey', exact: false});
     this.#remembered.set(key, answer);
     if (this.#remembered.size > MAX_REMEMBERED) this.#remembered.delete(this.#remembered.keys().next().value);
     return answer;

@@ -4,11 +4,10 @@ import {ApiError} from './api.js';
 import {ANGLES_OF, Camera, ZOOM_STEP} from './camera.js';
 import {element, find, isPressed, pixelsPerRem, setPressed, sleep} from './dom.js';
 import {roundLength, simulatedTime, surfaceDensities, velocities, whole} from './format.js';
-import {depthOfView, nucleusNear, placeOf} from './nuclei.js';
-import {PICTURE_TIMEOUT_MS, Photographer, lightOf} from './photographer.js';
+import {Photographer, lightOf} from './photographer.js';
 import {doubtsOf} from './summary.js';
 import {Timeline} from './timeline.js';
-import {minus, plus, scaled} from './vectors.js';
+import {Tracker} from './tracker.js';
 
 const TYPE_NAMES = ['Gas', 'Halo', 'Disc', 'Bulge', 'Stars', 'Black holes'];  // GADGET's.
 const SETTLE_MS = 100;  // Lets a gesture go on a little before the pool is asked.
@@ -23,20 +22,17 @@ export class Sky {
   #pool;
   #api;  // About the run that is shown.
   #canvas = find('#sky');
-  #camera = new Camera(this.#canvas, () => this.#changed(), () => this.#beforeTurn());
-  #timeline = new Timeline(() => this.#changed(), () => this.#shown?.step);
+  #camera = new Camera(this.#canvas, () => this.#moved(), () => this.#tracker.beforeTurn(this.#viewOfLight()));
+  #tracker = new Tracker(this.#camera, () => this.#changed());
+  #timeline = new Timeline(() => this.#chooseStep(), () => this.#shown?.step);
   #photographer;
   #run = null;
+  #latest = 'latest';  // What Live shows. A branch that has yet to begin has only its parent's steps.
   #shown = null;  // {view, step, time, array_units, standing, centre, width, layers}
   #linked = null;  // The choices of a link, until the status of its run arrives.
-  // {ids, step, place, offset}: a few particles of a nucleus, where it last was, and how far from it a link has put
-  // the centre. Any may yet be unknown.
-  #followed = null;
   #doubts = '';  // Those of the run, as the last status had them.
   #missedStep = null;  // {asked, shown}, if a step that was asked for could not be had.
   #widthOfAll = 0;  // The widest view that has framed the particles.
-  #turnedFrom = null;  // The view before a turn, until the centre has been moved to the depth of what it showed.
-  #centreWithDepth = null;  // The result of that, which stays right until the viewer pans.
   #firstTypes;  // Those to show once the run's types are known, or undefined for all.
   #aimedAt = 0;
   #liveRestMs = LIVE_REST_MS;
@@ -52,7 +48,8 @@ export class Sky {
 
   update({run, step, kept, servers}) {
     this.#liveRestMs = Math.min(LIVE_REST_MS + LIVE_REST_MS_PER_SERVER * servers.length, MAX_LIVE_REST_MS);
-    const shownRun = step === null ? null : run;
+    this.#latest = step === null ? kept.at(-1) : 'latest';
+    const shownRun = this.#latest === undefined ? null : run;
     if (shownRun?.id !== this.#run?.id || (this.#linked && shownRun)) {
       this.#run = shownRun;
       this.#api = this.#pool.about(shownRun?.id);
@@ -60,7 +57,7 @@ export class Sky {
       this.#missedStep = null;
       this.#widthOfAll = 0;
       this.#photographer = new Photographer(this.#api);
-      this.#camera.centre = this.#turnedFrom = null;
+      this.#camera.centre = null;
       this.#camera.isSteered = false;
       this.#takeChoices(shownRun ? this.#linked : null);
       if (shownRun) this.#linked = null;
@@ -95,21 +92,23 @@ export class Sky {
       ...(centre && (isSteered || fixesCamera) ? {centre, width} : {}),
       types: buttons.length === 0 ? this.#firstTypes : buttons.every(isPressed) ? null : this.#types(),
       velocity: isPressed(find('#velocity')) ? 1 : null,
-      follow: this.#followed?.ids,
-      offset: centre && this.#followed?.place ? minus(centre, this.#followed.place) : this.#followed?.offset,
+      ...this.#tracker.choices,
+      wide: isPressed(find('#expand')) ? 1 : null,
     };
   }
 
   // Without a link, another run keeps only the line of sight and the kind of map.
   #takeChoices(linked) {
-    const {step = 'latest', angles = ANGLES_OF.z, centre, width, types, velocity, follow, offset} = linked ?? {};
+    const {step = 'latest', angles = ANGLES_OF.z, centre, width, types, velocity, follow, offset, wide} = linked ?? {};
     Object.assign(this.#timeline, {step, playing: false});
     this.#firstTypes = types;
-    this.#follow(follow ? {ids: follow, offset} : null);
+    this.#tracker.reset();
+    if (follow) this.#tracker.follow({ids: follow, offset});
     if (!linked) return;
     this.#camera.angles = angles;
     if (centre && width) this.#pointCamera({centre, width}, true);
     setPressed(find('#velocity'), Boolean(velocity));
+    setWide(Boolean(wide));
   }
 
   #pointCamera({centre, width}, isSteered) {
@@ -122,32 +121,33 @@ export class Sky {
     this.#camera.widths = [Math.min(...this.#run.softening.filter((length) => length > 0)), widest];
   }
 
-  #follow(followed) {
-    this.#followed = followed;
-    setPressed(find('#follow'), followed !== null);
+  #chooseStep() {
+    this.#missedStep = null;
+    this.#moved();
   }
 
-  #beforeTurn() {
-    const {centre, sight} = this.#camera;
-    if (centre && centre !== this.#centreWithDepth && !this.#followed) this.#turnedFrom ??= {...this.#view(), sight};
+  // For all that the viewer does.
+  #moved() {
+    this.#tracker.forgetComplaint();
+    this.#changed();
   }
 
   #wireControls() {
     const onClick = (selector, act) => find(selector).addEventListener('click', ({target}) => {
       if (!target.matches('button')) return;
       act(target);
-      this.#changed();
+      this.#moved();
     });
     onClick('#zoom-in', () => this.#camera.zoom(ZOOM_STEP));
     onClick('#zoom-out', () => this.#camera.zoom(1 / ZOOM_STEP));
     onClick('#fit', () => {
-      this.#camera.centre = this.#turnedFrom = null;
-      this.#follow(null);
+      this.#camera.centre = null;
+      this.#tracker.reset();
     });
     onClick('#turn', (button) => setPressed(button, (this.#camera.dragTurns = !isPressed(button))));
     onClick('#velocity', (button) => setPressed(button, !isPressed(button)));
-    onClick('#follow', () => this.#follow(this.#followed ? null : {}));
-    onClick('#expand', (button) => setPressed(button, document.body.classList.toggle('wide')));
+    onClick('#follow', () => this.#tracker.follow(this.#tracker.isFollowing ? null : {}));
+    onClick('#expand', (button) => setWide(!isPressed(button)));
     onClick('#types', (button) => {
       setPressed(button, !isPressed(button) || this.#types().length === 1);
       this.#camera.isSteered = true;  // Types are compared in one frame.
@@ -162,7 +162,13 @@ export class Sky {
   #view() {
     const {axis, centre, width} = this.#camera;
     const size = [this.#canvas.clientWidth, this.#canvas.clientHeight];
-    return {axis, centre, width, size, types: this.#types(), showsVelocity: isPressed(find('#velocity'))};
+    const showsVelocity = isPressed(find('#velocity'));
+    return {axis, centre, width, size, types: this.#types(), showsVelocity, isMovie: this.#timeline.playing};
+  }
+
+  #viewOfLight() {
+    const {centre, width, sight} = this.#camera;
+    return {centre, width, sight, types: lightOf(this.#types())};
   }
 
   #changed() {
@@ -206,16 +212,19 @@ export class Sky {
     const photographer = this.#photographer, wanted = this.#timeline.step, {units} = this.#run;
     const isStale = () => photographer !== this.#photographer || wanted !== this.#timeline.step;
     const doubts = this.#doubts, isKnown = wanted === this.#shown?.step && doubts === this.#shown.doubts;
-    const {step, time, standing, array_units = units} = isKnown ? this.#shown : await this.#api.json(`steps/${wanted}`);
+    const {step, time, standing, array_units = units} =
+        isKnown ? this.#shown : await this.#api.json(`steps/${wanted === 'latest' ? this.#latest : wanted}`);
     if (!isStale() && this.#types().length === 0) await this.#listTypes(step);
-    if (!isStale() && this.#turnedFrom) await this.#keepInSight(step);
+    this.#tracker.letCameraAim();
     if (!isStale() && !this.#camera.centre) await this.#aim(step);
-    if (!isStale() && this.#camera.centre && this.#followed) await this.#moveWith(this.#followed, step);
+    if (!isStale() && this.#camera.centre) {
+      await this.#tracker.prepare(step, (signal) => this.#pool.about(this.#run.id, signal), () => this.#viewOfLight());
+    }
     if (isStale() || !this.#camera.centre) return;
 
     const view = this.#view(), isNewer = step > this.#shown?.step, {playing} = this.#timeline;
     if (step !== this.#shown?.step || JSON.stringify(view) !== JSON.stringify(this.#shown.view)) {
-      const picture = await photographer.take(step, {...view, screen: this.#camera.screen, isMovie: playing || wanted === 'latest'});
+      const picture = await photographer.take(step, {...view, screen: this.#camera.screen});
       if (photographer !== this.#photographer || (playing && isStale())) return;
       for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
       this.#shown = {view, step, time, array_units, ...picture};
@@ -228,31 +237,6 @@ export class Sky {
     const mayOutgrow = isNewer && !this.#camera.isSteered && performance.now() > this.#aimedAt + AIM_EVERY_MS;
     const isAtWidest = this.#camera.width >= this.#camera.widths[1];
     if (mayOutgrow || (isAtWidest && this.#widthOfAll === 0)) await this.#aim(step);
-  }
-
-  // Nothing has set the centre's depth along the old line of sight, and after a turn that would show.
-  async #keepInSight(step) {
-    const camera = this.#camera, before = this.#turnedFrom;
-    if (camera.isSteered) {
-      const depth = await depthOfView(this.#api, step, {...before, types: lightOf(this.#types())});
-      if (before !== this.#turnedFrom) return;
-      camera.centre = this.#centreWithDepth = plus(camera.centre, scaled(before.sight, depth));
-    } else {
-      camera.centre = null;
-    }
-    this.#turnedFrom = null;
-  }
-
-  async #moveWith(followed, step) {
-    if (followed.step === step) return;
-    const camera = this.#camera;
-    followed.ids ??= await nucleusNear(this.#api, step, {...this.#view(), types: lightOf(this.#types()), sight: camera.sight});
-    const place = await placeOf(this.#api, step, followed.ids);
-    if (followed !== this.#followed) return;
-    if (!place) return this.#follow(null);
-    camera.centre = plus(place, followed.place ? minus(camera.centre, followed.place) : followed.offset ?? [0, 0, 0]);
-    camera.isSteered = true;
-    Object.assign(followed, {step, place});
   }
 
   // Left alone, the camera backs away when the particles spread. The oldest kept step has a say too, or a page opened
@@ -271,7 +255,7 @@ export class Sky {
 
   async #listTypes(step) {
     const run = this.#run;
-    const counts = (await this.#api.json(`steps/${step}/sums`, {}, PICTURE_TIMEOUT_MS)).type_counts;
+    const counts = (await this.#api.json(`steps/${step}/sums`)).type_counts;
     if (run !== this.#run) return;
     const chosen = (this.#firstTypes ?? []).filter((type) => counts[type] > 0);
     find('#types').replaceChildren(...TYPE_NAMES.flatMap((name, type) => {
@@ -311,6 +295,7 @@ export class Sky {
     find('#moment em').textContent = [
       standing && `This step is not sound: ${standing.replace('_', ' ')}.`,
       missed?.shown === this.#timeline.step && `Step ${whole(missed.asked)} is not kept.`,
+      this.#tracker.remark,
     ].filter(Boolean).join(' ');
     const colours = look.colours.map((colour) => `rgb(${colour})`);
     const range = white ? surfaceDensities(white / 10 ** look.decades, white, array_units) : velocities(limit, array_units);
@@ -323,6 +308,10 @@ export class Sky {
 
 // What the buttons say of a picture. Its place and its width are shown by moving and scaling it.
 const kindOf = ({axis, types, showsVelocity}) => JSON.stringify([axis, types, showsVelocity]);
+
+function setWide(isWide) {
+  setPressed(find('#expand'), document.body.classList.toggle('wide', isWide));
+}
 
 function showKey(selector, text, style) {
   find(selector).hidden = false;

@@ -62,10 +62,12 @@ export function clearSummary() {
   for (const figure of ['#step', '#pace', '#particles']) find(figure).textContent = '–';
 }
 
-// `error` is the last ApiError.
-export function showOffline(error) {
+// `refusal` is the ApiError with which a server answers, if one does. With `hasHope`, another may yet answer.
+export function showOffline(refusal, hasHope) {
   find('#stale').hidden = !find('#stale time').textContent;
   for (const figure of ['#pace', '#servers']) find(figure).textContent = '–';
-  if (error.status) showState('offline', 'The pool cannot answer yet', error.message);
-  else showState('offline', 'No server answers', 'The run may have ended. The page keeps trying.');
+  if (refusal) showState('offline', 'The pool cannot answer yet', refusal.message);
+  else if (hasHope) showState('offline', 'Some servers do not answer', 'The page is trying the others.');
+  else showState('offline', 'No server answers', 'The run may have ended. The page keeps trying.',
+                 location.protocol === 'https:' && 'If the server has a new certificate, reload the page to accept it.');
 }
