@@ -396,6 +396,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [The columns of a list were mixed, and exact IDs in floating point were refused](columns-of-a-list-were-mixed.md)
+- [Massless tracers had no means](tracers-had-no-means.md)
 - [A barred server computed answers, and its rows outlasted its bar](barred-server-computes-answers.md)
 - [`bound` gave a diffuse host the centre of a compact passer](bound-took-a-passers-centre.md)
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
@@ -481,6 +483,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Under `ulimit -v`, one token could keep other researchers out](one-token-takes-all-threads.md)
+- [A large `ulimit -s` stopped a server](large-stacks-stopped-a-server.md)
 - [Three small answers differed from the promises](refusals-that-differed-from-the-promises.md)
 - [A stranger's unfinished TLS greetings took 465 MB](greetings-take-memory.md)
 - [Clients of HTTP/1.0 could not download](no-download-with-http-1-0.md)
@@ -492,6 +496,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [The page froze, missed replacements and named dead servers](page-on-slow-runs.md)
 - [A branch's energy error counted the change of physics](branchs-energy-error-was-its-parents.md)
 - [The clients changed some selections without a word](clients-changed-a-selection.md)
 - [Controls stood over an old picture while the pool could not answer](controls-stood-over-an-old-picture.md)

@@ -24,18 +24,38 @@ from .units import dimensions_of
 PIN_S = 60
 RENEW_EVERY_S = 15
 REPLAY_POLL_S = 0.25
+IDS_IN_A_TABLE = "ids is a table; give only its column of IDs, or flatten it if it holds nothing else"
 
 
-def id_list(ids):
+def _id_text(one: Any) -> str:
+    """Floating point is exact only up to the precision of its own type, which a server cannot know."""
+    if not isinstance(one, (float, np.floating)) or not one.is_integer():
+        return str(decoded(one))
+    if one >= 2 ** (np.finfo(type(one)).nmant + 1):
+        raise BadRequest(f"the ID {one} is in floating point and may have been rounded; keep IDs as integers")
+    return str(int(one))
+
+
+def id_list(ids: Any) -> Any:
     """The body that selects these IDs, or None to select by no IDs."""
     if ids is None:
         return None
     if isinstance(ids := decoded(ids), str):
         return ids
     # A list never goes through NumPy, which would round one that mixes IDs above and below 2**63.
-    if isinstance(ids, np.ndarray):
-        ids = ids.ravel().tolist()
-    return " ".join(str(decoded(one)) for one in (ids if np.iterable(ids) else [ids]))
+    if hasattr(ids, "__array__"):
+        array = np.asanyarray(ids)
+        if sum(length > 1 for length in array.shape) > 1 or len(array.dtype.names or ()) > 1:
+            raise BadRequest(IDS_IN_A_TABLE)
+        array = (array[array.dtype.names[0]] if array.dtype.names else array).ravel()
+        ids = list(array) if array.dtype.kind == "f" else array.tolist()
+    items = list(ids) if np.iterable(ids) else [ids]
+    rows = [item for item in items if isinstance(item, (list, tuple, np.ndarray))]
+    if not rows:
+        return " ".join(map(_id_text, items))
+    if len(items) > 1 and any(np.size(row) > 1 for row in rows):
+        raise BadRequest(IDS_IN_A_TABLE)
+    return " ".join(map(id_list, items))
 
 
 def point_list(points: Any, routes: Any, step: Any) -> str:

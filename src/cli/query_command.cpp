@@ -1,21 +1,19 @@
 // `driftwell query`: one request to a pool's HTTP API, with its answer written to a file or to stdout.
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
-#include <iterator>
 #include <set>
 #include <sstream>
 #include <thread>
 
 #include "api/client.h"
-#include "base/byte_order_mark.h"
 #include "cli/commands.h"
 #include "cli/pool_source.h"
 #include "cli/run_choice.h"
 #include "formats/destination.h"
+#include "query/answers/lists.h"
 
 namespace driftwell {
 namespace {
@@ -194,31 +192,25 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
   }
 }
 
-// A server takes the numbers three at a time, whatever their lines.
-void check_columns_of_points(const fs::path& file, std::string_view contents) {
-  std::string text(without_byte_order_mark(contents));
-  std::ranges::replace_if(
-      text, [](char c) { return c == ',' || c == '[' || c == ']'; }, ' ');
-  std::istringstream lines(text);
-  std::vector<ptrdiff_t> columns;
-  for (std::string line; std::getline(lines, line);) {
-    std::istringstream words(line);
-    if (const ptrdiff_t count = std::distance(std::istream_iterator<std::string>(words), {})) columns.push_back(count);
+// The numbers in the file, on one line. So a mistake is reported with the file's name, and before any server is asked.
+std::string read_list(const QueryOptions& options) {
+  std::ostringstream contents;
+  contents << std::ifstream(options.list_file).rdbuf();
+  const bool has_points =
+      options.kind == "field" || (options.kind == "series" && series_parameters(options)["query"] == "field");
+  std::string list;
+  try {
+    list = has_points ? plain_list_of_points(contents.view()) : plain_list_of_ids(contents.view());
+  } catch (const HttpError& error) {
+    throw InputError("{}: {}", options.list_file.string(), error.what());
   }
-  const bool is_plain_list = columns.size() <= 1 || std::ranges::max(columns) == 1;
-  for (const ptrdiff_t count : columns) {
-    if (count != 3 && !is_plain_list)
-      throw InputError("{} has a line of {} numbers: give x, y and z on each", file.string(), count);
-  }
+  // A server takes an empty list for none, and would select every particle.
+  if (list.empty()) throw InputError("{} lists nothing", options.list_file.string());
+  return list;
 }
 
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
-  std::ostringstream ids;
-  if (!options.list_file.empty()) ids << std::ifstream(options.list_file).rdbuf();
-  // A server takes an empty list for none, and would select every particle.
-  if (!options.list_file.empty() && without_byte_order_mark(ids.view()).empty())
-    throw InputError("{} lists nothing", options.list_file.string());
-  if (options.kind == "field") check_columns_of_points(options.list_file, ids.view());
+  const std::string list = options.list_file.empty() ? "" : read_list(options);
   Settled settled{.run = RunRoutes(options.run)};
   const bool post = options.kind == "pin" || options.kind == "replay" || !options.list_file.empty();
   const char* const method = post ? "POST" : "GET";
@@ -233,12 +225,12 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
       if (options.kind == "replay") return write(await_replay(client, options, settled, response));
       if (options.kind == "unpin") return write(release_pin(client, options, settled, response));
       if (options.kind.ends_with("series")) {
-        response = ask_series(client, options, settled, ids.str(), write);
+        response = ask_series(client, options, settled, list, write);
         return;
       }
       // A force check is silent until it is done.
       const HttpClient patient = client.with_timeout(std::chrono::hours(1)).with_sign_of_life(kSignOfLife);
-      response = settled.run.request_patiently(patient, method, route_of(options), ids.str(), write);
+      response = settled.run.request_patiently(patient, method, route_of(options), list, write);
     } catch (const ConnectionError& error) {
       if (!begun) throw;
       // Or the next server's answer would be written after this piece.

@@ -74,7 +74,7 @@ std::vector<Field> fields_at(StepReader& reader, Room& room, const std::vector<d
 }  // namespace
 
 Answerer ask_field(Parameters& parameters) {
-  const std::vector<double> points = parameters.long_list("points", 3 * kMaxPoints);
+  const std::vector<double> points = parameters.points(3 * kMaxPoints);
   if (points.empty() || points.size() % 3 != 0) {
     throw HttpError(400, "give x, y and z for each point, as points=8,0,0,16,0,0 or as the body of a POST");
   }

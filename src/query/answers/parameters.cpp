@@ -3,18 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
-#include <cmath>
 
-#include "base/byte_order_mark.h"
 #include "dynamics/galaxy_ids.h"
 #include "query/answers/frames.h"
 #include "world/particles.h"
 
 namespace driftwell {
 namespace {
-
-constexpr double kLargestNumber = 1e100;  // So that no square or cube of one overflows.
 
 std::vector<std::string> split_at_commas(std::string_view text) {
   std::vector<std::string> words;
@@ -26,41 +21,11 @@ std::vector<std::string> split_at_commas(std::string_view text) {
   return words;
 }
 
-// Between the numbers of a body, which is a JSON array or plain text.
-bool is_separator(char c) {
-  return c == ',' || c == '[' || c == ']' || c == ' ' || c == '\t' || c == '\r' || c == '\n';
-}
-
-template <class Visit>
-void for_words(std::string_view body, const Visit& visit) {
-  body = without_byte_order_mark(body);
-  for (const auto* word = std::find_if_not(body.begin(), body.end(), is_separator); word != body.end();) {
-    const auto* word_end = std::find_if(word, body.end(), is_separator);
-    visit(std::string_view(word, word_end));
-    word = std::find_if_not(word_end, body.end(), is_separator);
-  }
-}
-
 // Sorts them and drops repeats.
 void tidy_ids(std::vector<uint64_t>& ids) {
   std::sort(ids.begin(), ids.end());
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   if (ids.size() > kMaxIds) throw HttpError(413, "ask for at most {} IDs at a time", kMaxIds);
-}
-
-template <class Number>
-std::optional<Number> parse_number(std::string_view word) {
-  if (word.starts_with('+') || word.starts_with(' ')) word.remove_prefix(1);
-  Number value{};
-  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), value);
-  if (error != std::errc() || end != word.data() + word.size()) return std::nullopt;
-  return value;
-}
-
-uint64_t parse_whole(std::string_view name, std::string_view word, uint64_t least, uint64_t most) {
-  const auto value = parse_number<uint64_t>(word);
-  if (value && *value >= least && *value <= most) return *value;
-  throw HttpError(400, "{}: '{:.40}' is not a whole number from {} to {}", name, word, least, most);
 }
 
 void check_option(const std::string& name, const std::string& word, const std::vector<std::string>& options) {
@@ -69,12 +34,6 @@ void check_option(const std::string& name, const std::string& word, const std::v
 }
 
 }  // namespace
-
-double parse_finite(const std::string& name, const std::string& word) {
-  const auto value = parse_number<double>(word);
-  if (!value || !std::isfinite(*value)) throw HttpError(400, "{}: '{:.40}' is not a finite number", name, word);
-  return std::clamp(*value, -kLargestNumber, kLargestNumber);
-}
 
 std::optional<std::string> Parameters::text(const std::string& name) {
   known_.insert(name);
@@ -128,10 +87,16 @@ std::optional<uint64_t> Parameters::whole(const std::string& name, uint64_t leas
   return parse_whole(name, *given, least, most);
 }
 
+std::vector<uint64_t> Parameters::named_ids(const std::string& name, uint64_t least) {
+  std::vector<uint64_t> ids;
+  for (const std::string& word : words(name)) ids.push_back(parse_id(name, word, least));
+  return ids;
+}
+
 std::vector<uint64_t> Parameters::ids() {
-  std::vector<uint64_t> ids = wholes("ids", 0, UINT64_MAX);
-  for_words(request_.body, [&](std::string_view word) {
-    ids.push_back(parse_whole("the body's IDs", word, 0, UINT64_MAX));
+  std::vector<uint64_t> ids = named_ids("ids", 0);
+  for_listed_ids(request_.body, [&](uint64_t id) {
+    ids.push_back(id);
     if (ids.size() == 2 * kMaxIds) tidy_ids(ids);  // So that repeats cannot fill the memory.
   });
   if (ids.empty() && request_.method == "POST") throw HttpError(400, "the body must list at least one ID");
@@ -139,20 +104,20 @@ std::vector<uint64_t> Parameters::ids() {
   return ids;
 }
 
-std::vector<double> Parameters::long_list(const std::string& name, size_t most) {
+std::vector<double> Parameters::points(size_t most_numbers) {
   std::vector<double> values;
-  const auto add = [&](std::string_view word) {
-    if (values.size() == most) throw HttpError(413, "{}: give at most {} numbers at a time", name, most);
-    values.push_back(parse_finite(name, std::string(word)));
+  const auto add = [&](double value) {
+    if (values.size() == most_numbers) throw HttpError(413, "points: give at most {} numbers at a time", most_numbers);
+    values.push_back(value);
   };
-  std::ranges::for_each(words(name), add);
-  for_words(request_.body, add);
+  for (const std::string& word : words("points")) add(parse_finite("points", word));
+  for_listed_coordinates(request_.body, add);
   return values;
 }
 
 // A galaxy is a range of IDs too. If both are given and they do not overlap, the range is left empty.
 void Parameters::read_id_range(pb::Selection& selection) {
-  std::vector<uint64_t> range = wholes("id_range", 0, UINT64_MAX);
+  std::vector<uint64_t> range = named_ids("id_range", 0);
   if (!range.empty() && (range.size() != 2 || range[0] > range[1])) throw HttpError(400, "write id_range=FIRST,LAST");
   if (const auto galaxy = whole("galaxy", 1, galaxy_of(UINT64_MAX))) {
     selection.set_galaxy(*galaxy);
@@ -166,9 +131,9 @@ void Parameters::read_id_range(pb::Selection& selection) {
 
 void Parameters::read_groups(pb::Selection& selection) {
   pb::Selection::Groups groups;
-  for (const uint64_t id : wholes("group", 1, UINT64_MAX)) groups.add_members(id);
-  for (const uint64_t id : wholes("debris", 1, UINT64_MAX)) groups.add_debris(id);
-  for (const uint64_t id : wholes("not_group", 1, UINT64_MAX)) groups.add_excluded(id);
+  for (const uint64_t id : named_ids("group", 1)) groups.add_members(id);
+  for (const uint64_t id : named_ids("debris", 1)) groups.add_debris(id);
+  for (const uint64_t id : named_ids("not_group", 1)) groups.add_excluded(id);
   const std::optional<uint64_t> since = whole("since", 0, UINT64_MAX);
   if (groups.ByteSizeLong() == 0) {
     if (since) throw HttpError(400, "since is used here only with group, not_group or debris");

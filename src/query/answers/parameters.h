@@ -8,14 +8,13 @@
 
 #include "env/http.h"
 #include "proto/query_tasks.pb.h"
+#include "query/answers/lists.h"
 
 namespace driftwell {
 
 constexpr size_t kMaxIds = 100'000;
-constexpr size_t kMaxIdBytes = 24 * kMaxIds;  // As text, in a request's body.
-
-// `name` is the parameter that gave the word, for the message.
-double parse_finite(const std::string& name, const std::string& word);
+// As text, in a request's body. numpy.savetxt takes 26 bytes for each on Windows.
+constexpr size_t kMaxIdBytes = 27 * kMaxIds;
 
 class Parameters {
  public:
@@ -42,14 +41,15 @@ class Parameters {
   // From `ids` and the body. Sorted, and without repeats.
   std::vector<uint64_t> ids();
 
-  // The numbers of that parameter, and then those of the body.
-  std::vector<double> long_list(const std::string& name, size_t most);
+  // The coordinates in `points`, and then those of the body.
+  std::vector<double> points(size_t most_numbers);
 
   bool was_asked_for(const std::string& name) const { return known_.contains(name); }
   // Refuses any parameter that has not been asked for, since a misspelt one would otherwise be ignored in silence.
   void finish() const;
 
  private:
+  std::vector<uint64_t> named_ids(const std::string& name, uint64_t least);
   void read_id_range(pb::Selection& selection);
   void read_groups(pb::Selection& selection);
 

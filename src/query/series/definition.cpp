@@ -51,6 +51,9 @@ const Query& query_named(const std::string& name) {
 // As a client would ask for one row.
 HttpRequest request_of(const pb::SeriesDefinition& series) {
   HttpRequest request{.method = series.body().empty() ? "GET" : "POST", .body = series.body()};
+  // Releases up to 0.7 stored the list as it came, and took its numbers whatever their rows.
+  std::ranges::replace_if(
+      request.body, [](char c) { return c == '\r' || c == '\n' || c == '\t' || c == '[' || c == ']'; }, ' ');
   for (const auto& parameter : series.parameters()) request.parameters[parameter.name()] = parameter.value();
   request.parameters.emplace("format", "npz");
   return request;
@@ -204,7 +207,9 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
   series.set_first_step(first);
   series.set_every(every);
   series.set_rows(static_cast<uint32_t>(rows));
-  series.set_body(request.body);
+  series.set_body(query.ask == ask_field ? plain_list_of_points(request.body) : plain_list_of_ids(request.body));
+  if (series.body().empty() && !request.body.empty())
+    throw HttpError(400, "the body must list at least one ID or point");
   // Arrays can be read in either format.
   const bool is_picture = parameters.choice("format", {"json", "npz", "png"}) == "png";
   for (const auto& [name, value] : request.parameters) {
@@ -268,7 +273,7 @@ uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
     cells = number("count", kDefaultBoundSample);
     columns = 1;
   } else if (query == "field") {
-    cells = parameters.long_list("points", SIZE_MAX).size() / 3;
+    cells = parameters.points(SIZE_MAX).size() / 3;
     columns = 4;
   } else if (query == "expansion") {
     cells = (number("nmax", 14) + 1) * (number("lmax", 6) + 1) * (number("lmax", 6) + 1);
