@@ -9,7 +9,8 @@ from support.program import BINARY, TIMEOUT_S
 
 
 @pytest.mark.parametrize("limit", [resource.RLIMIT_AS, resource.RLIMIT_DATA], ids=["address space", "data"])
-@pytest.mark.parametrize("command", [["run", "--dir", "pool", "--servers", "2"], ["evolve", "--out", "end.hdf5"]], ids=["run", "evolve"])
+@pytest.mark.parametrize("command", [["run", "--dir", "pool", "--servers", "2"], ["evolve", "--out", "end.hdf5"]],
+                         ids=["run", "evolve"])
 def test_large_stacks_do_not_exhaust_a_limit_on_memory(tmp_path, limit, command):
     def restrict():
         resource.setrlimit(limit, (2 << 30,) * 2)

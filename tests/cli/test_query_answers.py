@@ -92,5 +92,6 @@ def test_a_saved_selection_is_not_called_edited(start_pool, tmp_path):
     pool = start_pool("--ic", "plummer:n=200", "--steps", 0, "--servers", 2, "--stay")
     pool.wait_for_step(0)
     driftwell("query", "--from", pool.dir, "particles", "sample=0.5", "--out", tmp_path / "half.hdf5")
-    said = driftwell("evolve", "--ic", tmp_path / "half.hdf5", "--steps", 1, "--out", tmp_path / "end.hdf5").stderr.replace(str(tmp_path), "")
+    done = driftwell("evolve", "--ic", tmp_path / "half.hdf5", "--steps", 1, "--out", tmp_path / "end.hdf5")
+    said = done.stderr.replace(str(tmp_path), "")
     assert "a selection" in said and "edited" not in said

@@ -18,8 +18,8 @@ SMALL = "--ic", "plummer:n=1000", "--steps", 4, "--keep-every", 2, "--stay"
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory):
-    with Pool(tmp_path_factory.mktemp("slow") / "run", "--ic", "encounter:n=6000,2.x=60,2.y=0", "--name", "pair", "--dt",
-              1e-3, "--steps", 12, "--keep-every", 2, "--servers", 2, "--stay") as started:
+    with Pool(tmp_path_factory.mktemp("slow") / "run", "--ic", "encounter:n=6000,2.x=60,2.y=0", "--name", "pair",
+              "--dt", 1e-3, "--steps", 12, "--keep-every", 2, "--servers", 2, "--stay") as started:
         started.wait_for_step(12)
         yield started
 
@@ -87,7 +87,8 @@ def test_a_replacement_is_noticed_before_its_first_step_ends(start_pool, page):
         answer = runs.pool.request(target)
         if first_step_lasts and target.startswith(f"/v1/runs/{old}/status"):
             return old_status
-        if first_step_lasts and target.startswith("/v1/status") and (run := json.loads(answer.body)["run"])["id"] != old:
+        run = json.loads(answer.body).get("run") if target.startswith("/v1/status") else None
+        if first_step_lasts and run and run["id"] != old:
             return only_this_server(answer, target, run={**run, "replaces": old})
         return only_this_server(answer, target)
 
@@ -258,7 +259,8 @@ def test_the_dialog_says_whether_it_has_copied(page, pool):
     page.find("#share").click()
     for clipboard, said in (("{writeText: async (text) => window.copied = text}", "Copied"), ("undefined", "by hand"),
                             ("{writeText: () => Promise.reject(new Error())}", "by hand")):
-        page.driver.execute_script(f"Object.defineProperty(navigator, 'clipboard', {{value: {clipboard}, configurable: true}})")
+        page.driver.execute_script(
+            f"Object.defineProperty(navigator, 'clipboard', {{value: {clipboard}, configurable: true}})")
         page.find("#link-copy").click()
         page.wait_for("#link", said)
     assert page.driver.execute_script("return copied") == link(page)

@@ -44,7 +44,8 @@ def ask(pool, tmp_path):
             return [json.loads(direct.body)["error"], json.loads(order.body)["error"], done.stderr, series.stderr]
         assert order.status < 300 and done.returncode == series.returncode == 0
         name = "acceleration" if query == "field" else "centre_of_mass"
-        return [json.loads(direct.body)[name], json.loads(done.stdout)[name], json.loads(series.stdout)["rows"][0][name]]
+        return [json.loads(direct.body)[name], json.loads(done.stdout)[name],
+                json.loads(series.stdout)["rows"][0][name]]
 
     return outcomes
 

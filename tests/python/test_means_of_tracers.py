@@ -77,7 +77,8 @@ def test_projections(run, types, weight):
 
 def test_sums(run):
     tracers, sums = run.particles(types=[4]), run.sums(types=[4], centre=(1, 2, 3), velocity=(4, 5, 6), pole=(1, 1, 0))
-    check([sums.centre_of_mass, sums.mean_velocity], [tracers.coordinates.mean(axis=0), tracers.velocities.mean(axis=0)])
+    check([sums.centre_of_mass, sums.mean_velocity],
+          [tracers.coordinates.mean(axis=0), tracers.velocities.mean(axis=0)])
     assert sums.mass == sums.kinetic_energy == 0 and not sums.momentum.any()
     everything = run.particles()
     check(run.sums().mean_velocity, np.average(everything.velocities, axis=0, weights=everything.masses))
