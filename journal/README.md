@@ -183,6 +183,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
+- [A quicker `make test`](a-gate-of-ten-minutes.md): caches across checkouts, stages side by side, and how the cores are shared.
 
 ## Measurements
 
