@@ -223,7 +223,8 @@ BUGS = {
     "answered-step-not-kept": [
         ("query/answers/commands.cpp", "  const Duration left = std::max(available_for(step), owed);", "  const Duration left = 1h;"),
     ],
-    "cached-answer-of-another-step": [("query/service.cpp", "  key.put(reader.step());", "")],
+    "cached-answer-of-another-step": [
+        ("query/answers/cache_key.cpp", "step.value, digest.hex(),", "step.value * 0, digest.hex().empty(),")],
     "removal-leaves-snapshots": [("query/service.cpp", "parts_->snapshots.handover(leaver) & ", "")],
     "removal-leaves-series": [("query/service.cpp", "parts_->series->handover(leaver)", "Handover::safe()")],
     "digests-not-fetched": [("query/digests/digest_log.cpp", "  fill_in(digests, agreed);", "")],
