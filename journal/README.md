@@ -184,6 +184,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
+- [A quicker `make test`](a-gate-of-ten-minutes.md): caches across checkouts, stages side by side, and how the cores are shared.
 
 ## Measurements
 
@@ -260,7 +261,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
-- [Under `ulimit -v`, one token can keep other researchers out (open)](bug-one-token-takes-all-threads.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](bug-small-runs-pass-their-cores.md)

@@ -658,4 +658,6 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
   - An old server can no longer be removed by an upgraded leader. `test_last_copies_of_snapshots.py` removes or drains its holder after the upgrade, and demands two copies on the servers that stay. The old test counted three, of which one lay unused on a server that was still old. This also replaces `test_leave_during_an_upgrade.py`.
   - `leave --dir` must succeed while the old servers keep their majority. After that a server of 0.7 may report that it could not hand over, as it must, and still has to exit with 0.
   - `TakesMigrantsThatAnOlderVersionHasNotSummed` went with its path.
+- The test of one token taking all threads left `tests/known_issues`, and now demands what it expected to fail ("Demand that long polls keep no other token out"). It waited for exactly step 1 of a run that goes on, which it could miss, and now waits for any step. It also checks that the polls reach their limit. Review pending.
 - `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.
+- The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. Review pending.
