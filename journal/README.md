@@ -77,7 +77,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Building before the migrants](building-before-the-migrants.md): trees are built, and cells exchanged, while the slowest server is awaited.
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
-- [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
+- [Hedged walks](hedged-walks.md): backups walked the slices of a late owner, which gained nothing and was deleted.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
@@ -105,6 +105,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Explicit roles](explicit-roles.md): how `Member` was broken up, and what a server no longer takes on a peer's word.
 - [Starting etcd](starting-etcd.md) (replaced): one voter's head start saved seconds.
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
+- [Wire version 14](wire-version-14.md): why a pool stands still during its upgrade to 0.8, and which second paths went.
 
 ## Runs and replays
 
@@ -185,6 +186,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
+- [A quicker `make test`](a-gate-of-ten-minutes.md): caches across checkouts, stages side by side, and how the cores are shared.
 
 ## Measurements
 
@@ -241,7 +243,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A plain invitation of release 0.6 or older stays valid for almost any host](bug-old-invitations-pose-as-hosts.md)
 - [A signed read, upload or `trust-disks` counts once on each server](bug-signature-counts-on-each-server.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
-- [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
 - [A branch on a new grid lists its parent's file as the snapshot of its first step (open)](bug-branch-lists-a-snapshot-of-another-grid.md)
 - [A submitter who brings back a replaced run raises an alert for the whole pool (open)](bug-submitters-recovered-run-raises-an-alert.md)
@@ -260,7 +261,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
-- [Under `ulimit -v`, one token can keep other researchers out (open)](bug-one-token-takes-all-threads.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](bug-small-runs-pass-their-cores.md)

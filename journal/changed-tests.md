@@ -651,3 +651,15 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
 - Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. Review pending.
 - Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. Review pending.
+- The tests of hedged walks went with them ("Remove the tests of hedged walks"): `test_hedged_walks.py`, the campaign `helpers`, `walk_gauge_test.cpp`, three cases of `step_runner_test.cpp` and the simulator's wrong helpers. The tests of the walk itself stay as `outside_walk_test.cpp`, and now walk every range both during and after its owner's pass. The simulator's fault that struck a helper strikes a backup that has just taken over a hot slice, and the faults beside a straggler wait until a step has waited for it, in place of a helper's walk. Review pending.
+- The simulator excuses an upload that the pool has ended for room ("Let the simulator judge uploads that end for room"). Before, any such refusal of a submission failed the seed, though P343 promises it. It is now excused once, and only if all uploads ended while disks were filled and no run had advanced beyond its steps in flight for the promised time since a leader began to wait. The operator must then succeed with a second upload. Review pending.
+- The tests of pools that mix 0.6 with this release became tests across the new wire version ("Test upgrades across the new wire version"). Review pending.
+  - `test_upgrade_from_0_6_and_0_7.py` makes all its old checks for both releases. In place of an upgraded server that rejoins at once, it demands that the server is refused, that the old majority goes on, and that no shown step is lost.
+  - In `test_answers_during_an_upgrade.py` an upgraded server among old ones must give a 503, and afterwards all must answer as a pool that was never old.
+  - `test_series_through_an_upgrade.py` checks the rows and files of all three keepers, where it checked one.
+  - An old server can no longer be removed by an upgraded leader. `test_last_copies_of_snapshots.py` removes or drains its holder after the upgrade, and demands two copies on the servers that stay. The old test counted three, of which one lay unused on a server that was still old. This also replaces `test_leave_during_an_upgrade.py`.
+  - `leave --dir` must succeed while the old servers keep their majority. After that a server of 0.7 may report that it could not hand over, as it must, and still has to exit with 0.
+  - `TakesMigrantsThatAnOlderVersionHasNotSummed` went with its path.
+- The test of one token taking all threads left `tests/known_issues`, and now demands what it expected to fail ("Demand that long polls keep no other token out"). It waited for exactly step 1 of a run that goes on, which it could miss, and now waits for any step. It also checks that the polls reach their limit. Review pending.
+- `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.
+- The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. Review pending.

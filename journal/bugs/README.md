@@ -71,6 +71,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The end of a track went backward](tracks-went-backward.md)
 - [Visitors could keep a pin out for minutes](visitors-keep-pins-out.md)
 - [A kept step that a status had listed got a 410](waiting-run-thinned.md)
+- [Uploads and kept steps could go before the run had waited for room](room-was-made-before-the-run-had-waited.md)
 
 ## Hostile members and revocations
 
@@ -158,6 +159,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Old disks and elections
 
+- [`trust-disks` succeeded in a healthy pool](trust-disks-succeeded-in-a-healthy-pool.md)
 - [A step was shown while its commit was on one machine only](commit-on-one-machine.md)
 - [One crash during a wave of joins stopped the pool](crash-during-a-wave-of-joins.md)
 - [One damaged invitation kept the whole pool down](damaged-invitation-kept-the-pool-down.md)
@@ -396,6 +398,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [The columns of a list were mixed, and exact IDs in floating point were refused](columns-of-a-list-were-mixed.md)
+- [Massless tracers had no means](tracers-had-no-means.md)
 - [A barred server computed answers, and its rows outlasted its bar](barred-server-computes-answers.md)
 - [`bound` gave a diffuse host the centre of a compact passer](bound-took-a-passers-centre.md)
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
@@ -481,6 +485,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Under `ulimit -v`, one token could keep other researchers out](one-token-takes-all-threads.md)
+- [A large `ulimit -s` stopped a server](large-stacks-stopped-a-server.md)
 - [Three small answers differed from the promises](refusals-that-differed-from-the-promises.md)
 - [A stranger's unfinished TLS greetings took 465 MB](greetings-take-memory.md)
 - [Clients of HTTP/1.0 could not download](no-download-with-http-1-0.md)
@@ -492,6 +498,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [The page froze, missed replacements and named dead servers](page-on-slow-runs.md)
 - [A branch's energy error counted the change of physics](branchs-energy-error-was-its-parents.md)
 - [The clients changed some selections without a word](clients-changed-a-selection.md)
 - [Controls stood over an old picture while the pool could not answer](controls-stood-over-an-old-picture.md)
@@ -623,6 +630,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Physics
 
+- [The audit barred sound servers in a large pool with small slices](audit-barred-sound-servers.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
 - [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
@@ -661,6 +669,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [Early in an upgrade from 0.6, `leave` was refused for an upgraded server with a deleted run's snapshot](leave-was-refused-early-in-an-upgrade.md)
 - [One command of a newer program left a pool dead after its upgrade](new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](no-test-of-an-upgrade.md)
 - [The upgrade from version 0.1 dropped kept steps](upgrade-drops-kept-steps.md)

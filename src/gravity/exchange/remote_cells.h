@@ -9,6 +9,9 @@
 // by the top of its last pass and names no cells, and the peer answers from the nodes that it has published. So most
 // bytes travel while both wait for the slowest server. The true top then shows what is still to be asked for.
 //
+// Several owners of a shared bucket may send it. A cell keeps the first contents that come, so the tree only grows, and
+// at the end it has all that the walk has used. The sample for an audit (audit.h) is cut from that tree.
+//
 // The moments of a stub must be those that follow from what is later sent to fill it. If they are not, the cell is a
 // *misfit*, and some server computes wrongly. The walk goes on all the same, so that audits can show which one it is.
 #pragma once
@@ -53,8 +56,8 @@ class RemoteCells {
   // Answers requests, and fills in the cells that replies bring. Until `foresee`, requests must be early ones.
   void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
   void send_requests(std::vector<CellMessage>& out);
-  Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) {
-    return answer(hedged_walks_[hedged_walk], request);
+  Bytes answer_outside_walk(uint64_t outside_walk, ByteView request) {
+    return answer(outside_walks_[outside_walk], request);
   }
   const Misfits& misfits() const { return misfits_; }
 
@@ -87,7 +90,7 @@ class RemoteCells {
   std::shared_ptr<const TopTree> top_;  // Null until `foresee`.
   Workspace& workspace_;
   std::map<ServerId, Peer> peers_;
-  std::map<uint64_t, Peer> hedged_walks_;
+  std::map<uint64_t, Peer> outside_walks_;
   std::unordered_set<const Cell*> asked_;
   tbb::concurrent_vector<Prefix> names_;
   std::mutex misfits_mutex_;  // Several threads read replies.
