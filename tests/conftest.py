@@ -19,7 +19,8 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     if (numbers := config.getoption("--cores")) and hasattr(config, "workerinput"):
-        cores.confine_worker(int(config.workerinput["workerid"].removeprefix("gw")), list(map(int, numbers.split())))
+        worker = int(config.workerinput["workerid"].removeprefix("gw"))
+        config.pluginmanager.register(cores.ConfinedWorker(worker, list(map(int, numbers.split()))))
     if (path := config.getoption("--record-durations")) and not hasattr(config, "workerinput"):
         config.pluginmanager.register(scheduling.DurationRecorder(path))
 

@@ -115,12 +115,12 @@ stage_system() {
   if [ $reserved = 0 ]; then
     run_pytest --numprocesses $(((jobs + 2) / 3)) "$@"
   else
-    run_pytest -m "not roomy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 2)) "$@"
+    run_pytest -m "not roomy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 5 / 3)) "$@"
   fi
 }
 
 stage_roomy() {
-  [ $reserved = 0 ] || run_pytest -m roomy --cores "${cores[*]:0:reserved}" --numprocesses $((reserved * 3 / 4)) "$@"
+  [ $reserved = 0 ] || run_pytest -m roomy --cores "${cores[*]:0:reserved}" --numprocesses $((reserved * 5 / 6)) "$@"
 }
 
 stage_system_short() {
