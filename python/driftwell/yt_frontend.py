@@ -9,8 +9,8 @@ import os
 from typing import Any, Callable, Iterator
 
 import numpy as np
-from yt.frontends.arepo.api import ArepoHDF5Dataset
-from yt.frontends.gadget.api import GadgetHDF5Dataset
+from yt.frontends.arepo.data_structures import ArepoHDF5Dataset
+from yt.frontends.gadget.data_structures import GadgetHDF5Dataset
 from yt.utilities.on_demand_imports import _h5py as h5py  # Its absence must not spoil the loading of other formats.
 
 ROWS_AT_ONCE = 1 << 20
@@ -54,7 +54,7 @@ def _cut_to_domain(make_region: Callable[..., Any], *args: Any, **kwargs: Any) -
     return region
 
 
-class DriftwellDataset(GadgetHDF5Dataset):  # type: ignore[misc]
+class DriftwellDataset(GadgetHDF5Dataset):
     """A `bounding_box` still gives the periodic box that it gives without this class."""
 
     @classmethod
@@ -79,7 +79,7 @@ class DriftwellDataset(GadgetHDF5Dataset):  # type: ignore[misc]
         self.region: Callable[..., Any] = functools.partial(_cut_to_domain, self.region)
 
 
-class DriftwellDatasetWithUnits(DriftwellDataset, ArepoHDF5Dataset):  # type: ignore[misc]
+class DriftwellDatasetWithUnits(DriftwellDataset, ArepoHDF5Dataset):
     """A snapshot in other units than GADGET's has AREPO's mark, with which yt reads them."""
 
     @classmethod

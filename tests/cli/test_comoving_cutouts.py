@@ -1,4 +1,4 @@
-"""A halo that was cut from a box is refused whichever code wrote it, and an isolated system with such a header is not."""
+"""A halo cut from a box is refused whichever code wrote it, and an isolated system with such a header is not."""
 
 import h5py
 import numpy as np

@@ -38,7 +38,8 @@ def softenings(result):
     ("encounter:1.halo_mass=0,2.mass_factor=0.02,2.n=50,2.x=200", [NFW], 2),
 ])
 def test_a_galaxy_at_the_centre_of_external_potentials_keeps_its_size(model, potentials, type, evolve):
-    start, end = (evolve(model + ",n=6000,softening=0.1", steps, "--dt", 4e-4, *flags(*potentials)) for steps in (0, 150))
+    start, end = (evolve(model + ",n=6000,softening=0.1", steps, "--dt", 4e-4, *flags(*potentials))
+                  for steps in (0, 150))
     assert "equilibrium" not in start.stderr
     assert (abs(sizes(end.snapshot(), type) / sizes(start.snapshot(), type) - 1) < [0.06, 0.06, 0.15]).all()
 
@@ -50,7 +51,8 @@ def test_a_satellite_has_the_particles_that_it_has_without_the_potentials(evolve
     assert "equilibrium" not in inside.stderr
 
 
-@pytest.mark.parametrize("keys, potential", [("x=10", NFW), ("vx=300", NFW), ("seed=1", "logarithmic:speed=200,core=3,qy=0.8"),
+@pytest.mark.parametrize("keys, potential", [("x=10", NFW), ("vx=300", NFW),
+                                             ("seed=1", "logarithmic:speed=200,core=3,qy=0.8"),
                                              ("inclination=30", "miyamoto-nagai:mass=1,a=3,b=3")])
 def test_the_user_is_told_where_there_is_no_equilibrium(keys, potential, evolve):
     assert "in equilibrium" in evolve(f"galaxy:n=500,halo_mass=0,{keys}", 0, *flags(potential)).stderr

@@ -38,8 +38,8 @@ print(count(data.all_data()), count(data.sphere(at(-50, 0, 0), (50, "code_length
 def test_yt_needs_no_argument(middle, flags, parsecs, tmp_path):
     rng = np.random.default_rng(1)
     pair = blob(rng, 1000, 1, 0.5, np.add([-50, 0, 0], middle)) + blob(rng, 900, 1, 0.5, np.add([50, 0, 0], middle))
-    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", pair), "--softening", 0.1, "--dt", 1e-4, "--G", 43007.1,
-              "--steps", 0, "--out", tmp_path / "out.hdf5", *flags)
+    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", pair), "--softening", 0.1, "--dt", 1e-4,
+              "--G", 43007.1, "--steps", 0, "--out", tmp_path / "out.hdf5", *flags)
     files = sorted(tmp_path.glob("out*.hdf5"))
     near = (np.linalg.norm(read_hdf5(*files).position - middle + [50, 0, 0], axis=1) < 1).sum()
     done = subprocess.run([sys.executable, "-B", "-c", SCRIPT, files[0], str(middle)], cwd=ROOT / "python",
@@ -48,6 +48,7 @@ def test_yt_needs_no_argument(middle, flags, parsecs, tmp_path):
 
 
 def test_the_entry_point_names_the_reader():
-    declared = re.search(r'entry-points\."yt\.frontends"\]\n\w+ = "(.*):(.*)"', (ROOT / "python/pyproject.toml").read_text())
+    project = (ROOT / "python/pyproject.toml").read_text()
+    declared = re.search(r'entry-points\."yt\.frontends"\]\n\w+ = "(.*):(.*)"', project)
     check = f"import {declared[1]} as module; assert not module.{declared[2]}._is_valid({str(ROOT / 'README.md')!r})"
     subprocess.run([sys.executable, "-B", "-c", check], cwd=ROOT / "python", check=True)
