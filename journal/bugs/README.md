@@ -196,6 +196,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Removing servers
 
+- [A removed server that was still in the tree crashed the leader](released-server-crashed-the-leader.md)
 - [Removing all seeds at once cut the operator off](all-seeds-removed-at-once.md)
 - [No branch or replay began while the only server of the second machine was leaving](branch-waits-for-a-leaving-server.md)
 - [A deletion prevented the rewriting of a snapshot on which a removal had counted](deletion-undid-what-a-removal-counted-on.md)
