@@ -40,7 +40,18 @@ void CopyReferee::forget_released_copies(ServerId receiver) {
   }
 }
 
+void CopyReferee::note_holds(ServerId receiver) {
+  const auto host = std::ranges::find(world_.hosts, receiver, &Host::id);
+  const auto view = host->up() ? host->view() : nullptr;
+  KnownHolds& known = known_holds_[receiver];
+  if (!view || std::exchange(known.last_seen, view->config) == view->config) return;
+  for (const pb::Hold& hold : view->config->retention().holds()) {
+    if (hold.first() == hold.last()) known.steps.emplace(hold.run(), hold.first());
+  }
+}
+
 void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& packet) {
+  note_holds(to);
   forget_released_copies(to);
   const auto frame = parse<pb::Frame>(packet.head);
   const Process sender{frame.origin() != 0 ? frame.origin() : hop, frame.incarnation()};
@@ -63,11 +74,16 @@ void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& pa
   if (caller == callers_.end() || has_ended(caller->second)) return;
   const SliceInfo info = from_wire(piece.info());
   world_.timeline.count("referee", "(sim) a copy is watched on its way");
-  Copy& copy = copies_[{to, info.version, info.slice}];
+  const CopyName name{to, info.version, info.slice};
+  Copy& copy = copies_[name];
   // A copy that was not finished begins anew. So does one whose last piece came after the news of its source's end.
   const bool is_cut_off = copy.bytes < piece.total_size() || copy.source_had_ended;
   if (copy.bytes > 0 && (has_ended(copy.receiver) || (is_cut_off && has_ended(copy.source)))) copy = {};
   copy = {sender, caller->second, copy.bytes + piece.bytes().size(), has_ended(sender)};
+  // A first copy may have been ordered under a hold that has ended while it was on its way.
+  if (ever_sent_.insert(name).second) {
+    copy.was_held = known_holds_[to].steps.contains({info.version.run, info.version.step.value});
+  }
   require(copy.bytes <= piece.total_size(), "slice {} of step {} is sent to {:x} again, with no fault to blame",
           info.slice, info.version.step.value, to);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "tests/sim/host.h"
 
@@ -20,6 +21,12 @@ class CopyReferee {
  private:
   using Route = std::pair<ServerId, ServerId>;  // The first of two forwarders, or 0, and the last hop.
 
+  using CopyName = std::tuple<ServerId, Version, SliceId>;  // With its receiver.
+
+  struct KnownHolds {
+    std::shared_ptr<const pb::ClusterConfig> last_seen;
+    std::set<std::pair<RunId, uint64_t>> steps;  // That have ever had a hold of their own.
+  };
   struct Process {
     ServerId server = 0;
     uint64_t incarnation = 0;
@@ -32,6 +39,7 @@ class CopyReferee {
     bool was_held = false;  // Its receiver has known of a hold on its step.
   };
 
+  void note_holds(ServerId receiver);
   void observe(ServerId hop, ServerId to, Lane lane, const Packet& packet);
   void forget_released_copies(ServerId receiver);
   bool has_ended(Process process) const;
@@ -40,7 +48,9 @@ class CopyReferee {
   std::optional<Instant> since_;
   std::map<ServerId, std::vector<uint64_t>> incarnations_;  // In the order in which they were first heard.
   std::map<std::pair<ServerId, uint64_t>, Process> callers_;
-  std::map<std::tuple<ServerId, Version, SliceId>, Copy> copies_;
+  std::map<CopyName, Copy> copies_;
+  std::set<CopyName> ever_sent_;
+  std::map<ServerId, KnownHolds> known_holds_;
   std::map<std::pair<ServerId, uint64_t>, Route> first_routes_;  // By which each call's response first came.
 };
 
