@@ -40,7 +40,7 @@ def softenings(result):
 def test_a_galaxy_at_the_centre_of_external_potentials_keeps_its_size(model, potentials, type, evolve):
     start, end = (evolve(model + ",n=6000,softening=0.1", steps, "--dt", 4e-4, *flags(*potentials))
                   for steps in (0, 150))
-    assert "equilibrium" not in start.stderr
+    assert "equilibrium" not in start.stderr and sizes(start.snapshot(), type)[0] < 6
     assert (abs(sizes(end.snapshot(), type) / sizes(start.snapshot(), type) - 1) < [0.06, 0.06, 0.15]).all()
 
 
