@@ -18,8 +18,8 @@ constexpr std::string_view kExtension = ".toml";
 
 using Entries = std::map<std::string, std::string>;
 
-// These characters have a meaning in a model's text.
-bool is_plain(std::string_view text) { return text.find_first_of(",=\n") == std::string_view::npos; }
+// These characters have a meaning in a model's text. An entry's key ends at its first equals sign.
+bool is_plain(std::string_view text) { return text.find_first_of(",\n") == std::string_view::npos; }
 
 // A path may hold commas, which separate the entries of a model's text.
 std::string escaped(const std::string& path) {
@@ -31,7 +31,7 @@ void add_entry(Entries& entries, const std::string& prefix, std::string_view key
   if (const auto* whole = value.as_integer()) text = std::to_string(whole->get());
   if (const auto* number = value.as_floating_point()) text = fmt::format("{}", number->get());
   if (const auto* word = value.as_string(); word && is_plain(word->get())) text = word->get();
-  if (!text || !is_plain(key) || key.find('.') != std::string_view::npos) {
+  if (!text || !is_plain(key) || key.find_first_of(".=") != std::string_view::npos) {
     throw InputError("line {}: {} must be a parameter with a number or a single word as its value",
                      value.source().begin.line, key);
   }

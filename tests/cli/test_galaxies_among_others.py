@@ -66,6 +66,11 @@ def test_the_text_of_a_model_holds_its_potentials(evolve):
     assert without.digests == evolve("galaxy:n=500,version=4", 2, *flags(NFW)).digests
 
 
+def test_an_encounters_file_can_name_its_potentials(evolve, tmp_path):
+    (tmp_path / "one.toml").write_text('n = 500\nexternal = "nfw:mass=55;scale=16"\n[[galaxy]]\n')
+    assert evolve(tmp_path / "one.toml", 2).digests == evolve("encounter:galaxies=1,n=500", 2, *flags(NFW)).digests
+
+
 @pytest.mark.parametrize("companion", [CLUSTER, DWARF])
 def test_a_fine_companion_and_its_host_keep_their_own_softenings(companion, evolve):
     host = softenings(evolve("galaxy:n=5000", 0))
