@@ -21,3 +21,6 @@ Three of these were checks that any member could have switched off by leaving a 
 - Servers still share analyses only with their own release, since two later releases may share a wire version again.
 
 **The tests.** `test_upgrade_from_0_6_and_0_7.py` upgrades live pools of both releases, by `leave` and by `kill -9`, in turn and all at once. `written_by_0.7.0.tar.xz` is the first stored pool with a series and snapshots.
+
+**New seeds of the simulator.** Deleting hedged walks gave many seeds another history. Two of the first 2,000 then failed: 1505 showed [a crash of the leader](bugs/released-server-crashed-the-leader.md), and 1559 a false alarm of the referee of copies.
+The seeds 7000001 to 7000600 passed shortly before 942c03a7, and 7000601 to 7002000 at 5ed9f3f2.
