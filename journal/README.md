@@ -153,7 +153,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
-- [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step.
+- [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.
+- [Tracked systems](tracked-systems.md): fixed sources, cores that locate them, a control for clumps, and one velocity.
 - [Series through time](series-through-time.md): orders without a leader, and one replay for many frames.
 - [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
@@ -228,8 +229,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A satellite that moves with its host's disc gets part of that disc (open)](bug-satellite-takes-part-of-a-disc.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)
+- [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)

@@ -412,6 +412,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [In `groups`, a compact satellite at rest took its whole host](compact-satellite-took-its-host.md)
 - [`bound` counted a compact passer as part of its host](bound-counted-a-compact-passer.md)
+- [While two galaxies coalesce, their shared halo is in a group only in some steps](a-shared-halo-comes-and-goes.md)
+- [`groups` misses the stars that only several black holes together hold](groups-miss-wide-black-holes.md)
+- [A satellite that moves with its host's disc gets part of that disc](satellite-takes-part-of-a-disc.md)
+- [`groups` and `centres` miss a satellite that overlaps its host's centre](wide-satellites-are-missed.md)
+- [`bound` counted a passer in its host's core](bound-counted-a-passer-in-the-core.md)
+- [`follow` gave a galaxy at rest a velocity](follow-invented-a-velocity.md)
 - [`groups` merged a cored host into its dense satellite](groups-merged-a-cored-host.md)
 - [The quantities `potential` and `energy` lost the wells of two black holes](two-holes-were-one-cloud.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)

@@ -11,7 +11,7 @@
 A seed is listed if it binds 70 of them, is round, stands out from its orbit, and is most of what moves with it.
 
 **The result.** The trials are random satellites whose central density is 0.4 to 4 times their host's at that place. `centres` lists both systems in 37 of 40 that played no part in choosing the limits.
-[Those that are missed](../bug-wide-satellites-are-missed.md) have a scale of at least half their distance from the host's centre, and `groups` misses them too.
+[Those that are missed](wide-satellites-are-missed.md) have a scale of at least half their distance from the host's centre, and `groups` misses them too.
 
 **The test.** `test_a_satellite_that_is_only_a_shoulder_is_a_centre` in `tests/cluster/test_patches_and_shoulders.py`.
 

@@ -10,4 +10,4 @@
 
 **The test.** `test_close_black_holes_hold_their_stars_together` in `tests/cluster/test_centres_beside_heavy_bodies.py`.
 
-**What failed.** Trying the 64 nearest neighbours first mended nothing. [Wider orbits](../bug-groups-miss-wide-black-holes.md) are still wrong.
+**What failed.** Trying the 64 nearest neighbours first mended nothing. [Wider orbits](groups-miss-wide-black-holes.md) are still wrong.

@@ -104,6 +104,7 @@ class Step:
         id_range=(first, last)
         galaxy=2       one galaxy of an encounter
         group=7, debris=7, not_group=7   what one of `groups` holds, what it has lost, or all but what it holds
+        since=40, sources=[(1, 500)]   with those, as for `groups`; `centres` and `bound` also heed `sources`
         cut={"z": (-1, 1), "R": (5, None)}   ranges of any quantities
 
     The quantities are x, y, z, vx, vy, vz, lx, ly, lz, r, vr, speed, the cylindrical R, phi, vR and vphi, and vlos along
@@ -161,8 +162,8 @@ class Step:
         return dataset
 
     def frame(self, radius, **selection):
-        """The frame of a disc, as keywords for other queries. Its `centre` is the selection's nucleus, as `centres` finds
-        it. The `velocity` and the direction of angular momentum (`pole`) are those of all that lies within `radius` of
+        """The frame of a disc, as keywords for other queries. Its `centre` and `velocity` are the selection's, as
+        `centres` finds them. The direction of angular momentum (`pole`) is that of all that lies within `radius` of
         there. Select the bulge too if there is one, since it marks the centre best."""
         if selection.get("pole") is not None:
             raise BadRequest("a frame finds its own pole, so leave that out")
@@ -178,7 +179,7 @@ class Step:
         sphere = same_step.sums(**selection)
         if sphere.mass == 0:
             raise BadRequest("the selection has no mass within that radius of its densest point")
-        velocity = sphere.mean_velocity
+        velocity = peak.velocities[0]
         if selection.get("cut"):
             origin = np.zeros(3) if selection.get("centre") is None else selection["centre"]
             spin = sphere.angular_momentum - np.cross(sphere.centre_of_mass - origin, sphere.momentum)
@@ -240,11 +241,12 @@ class Step:
         bound ones. A system below `resolution_count` particles, or `resolution_mass`, may have been missed."""
         return self._arrays("/bound", dict(selection, count=count, members=members))
 
-    def groups(self, min_count: int = 50, since: Any = None) -> Answer:
+    def groups(self, min_count: int = 50, since: Any = None, sources: Any = None) -> Answer:
         """The catalogue of self-bound systems, heaviest first: their `ids`, `hosts`, `counts`, `masses`, `type_masses`,
-        `centres`, `velocities` and `half_mass_radii`. A system has the same ID in every step: its rank by mass in the
-        step `since`, by default the run's first."""
-        return self._arrays("/groups", dict(min_count=min_count, since=since))
+        `centres`, `velocities` and `half_mass_radii`. Each is what is left of a galaxy, of a clump of the step `since`
+        (by default the run's first), or of one of `sources`, which are ranges of IDs such as [(1, 500), (501, 900)].
+        A system has the same ID in every step: its rank by mass in the step `since`."""
+        return self._arrays("/groups", dict(min_count=min_count, since=since, sources=sources))
 
     def nearest(self, centre, count=1, **selection):
         """The `count` particles nearest to `centre`, nearest first, with their `distances`."""

@@ -130,8 +130,6 @@ class Regions {
     return region;
   }
 
-  void add(uint32_t region, double mass) { regions_[region].mass += mass; }
-
   // Takes two different current regions. The one with the higher peak goes on.
   void meet(uint32_t one, uint32_t other, const Vector& saddle, double level) {
     Region& lower = regions_[std::max(one, other)];
@@ -139,7 +137,6 @@ class Regions {
     const double by_chance = kContrastOfShapes + kContrastOfNoise / std::sqrt(effective_count(lower.summit.sum));
     lower.prominence = portable::log(lower.summit.density / level) / by_chance;
     lower.saddle_distance = std::sqrt(squared_distance(saddle, lower.summit.sum.centre));
-    if (lower.prominence < 1) regions_[lower.joined_to].mass += lower.mass;
   }
 
   std::vector<DensityPeak> peaks() const {
@@ -150,8 +147,7 @@ class Regions {
                        .radius = summit.radius,
                        .density = summit.density,
                        .prominence = region.prominence,
-                       .saddle_distance = region.saddle_distance,
-                       .mass = region.mass});
+                       .saddle_distance = region.saddle_distance});
     }
     return peaks;
   }
@@ -160,7 +156,6 @@ class Regions {
   struct Region {
     uint32_t joined_to = 0;
     Patch summit;
-    double mass = 0;
     double prominence = INFINITY;
     double saddle_distance = INFINITY;
   };
@@ -168,13 +163,7 @@ class Regions {
   std::vector<Region> regions_;
 };
 
-struct Landscape {
-  std::vector<DensityPeak> peaks;
-  std::vector<uint32_t> uphill;         // For each parcel, the peak to which its denser neighbours lead.
-  std::vector<uint32_t> across_saddle;  // For each peak that has a saddle, the peak on the other side.
-};
-
-Landscape map_landscape(std::span<const Parcel> parcels, double softening) {
+std::vector<DensityPeak> map_landscape(std::span<const Parcel> parcels, double softening) {
   std::vector<Vector> centres;
   double count = 0;
   for (const Parcel& parcel : parcels) {
@@ -199,6 +188,7 @@ Landscape map_landscape(std::span<const Parcel> parcels, double softening) {
 
   constexpr uint32_t kNone = UINT32_MAX;
   Regions regions;
+  // For each parcel, the peak to which its denser neighbours lead. For each peak, the one beyond its saddle.
   std::vector<uint32_t> uphill(parcels.size(), kNone), across_saddle(parcels.size(), kNone);
   for (const auto& [key, i] : densest_first) {
     uint32_t side = kNone;  // A neighbour's peak, in the highest region that has been met here.
@@ -213,9 +203,14 @@ Landscape map_landscape(std::span<const Parcel> parcels, double softening) {
       regions.meet(region, other, parcels[i].centre, patches[i].density);
     }
     if (side == kNone) uphill[i] = regions.begin(patches[i]);
-    regions.add(regions.current(uphill[i]), parcels[i].mass);
   }
-  return {regions.peaks(), std::move(uphill), std::move(across_saddle)};
+  std::vector<DensityPeak> peaks = regions.peaks();
+  for (size_t i = 0; i < parcels.size(); ++i) {
+    uint32_t peak = uphill[i];
+    while (!peaks[peak].is_significant()) peak = across_saddle[peak];
+    peaks[peak].mass += parcels[i].mass;
+  }
+  return peaks;
 }
 
 }  // namespace
@@ -223,15 +218,7 @@ Landscape map_landscape(std::span<const Parcel> parcels, double softening) {
 std::vector<DensityPeak> find_density_peaks(std::vector<Parcel> parcels, double softening) {
   std::erase_if(parcels, [](const Parcel& parcel) { return !(parcel.mass > 0); });
   if (parcels.empty()) return {};
-  return map_landscape(parcels, softening).peaks;
-}
-
-std::vector<uint32_t> find_basins(std::span<const Parcel> parcels, double softening) {
-  Landscape landscape = map_landscape(parcels, softening);
-  for (uint32_t& peak : landscape.uphill) {
-    while (landscape.peaks[peak].prominence < 1) peak = landscape.across_saddle[peak];
-  }
-  return std::move(landscape.uphill);
+  return map_landscape(parcels, softening);
 }
 
 }  // namespace driftwell

@@ -31,16 +31,12 @@ struct DensityPeak {
   // the saddle, over the most that noise is expected to give.
   double prominence = 0;
   double saddle_distance = 0;  // Both are infinite if no path leads to a denser peak.
-  double mass = 0;             // Of what is joined to it above its saddle, but for other significant peaks.
+  double mass = 0;             // Of all that lies on its slopes. It is 0 unless the peak is significant.
 
   bool is_significant() const { return prominence >= 1; }
 };
 
 // All local maxima, densest first. The softening must be positive.
 std::vector<DensityPeak> find_density_peaks(std::vector<Parcel> parcels, double softening);
-
-// For each parcel, a number for the significant peak on whose slopes it lies. There must be a parcel, and all need
-// mass.
-std::vector<uint32_t> find_basins(std::span<const Parcel> parcels, double softening);
 
 }  // namespace driftwell

@@ -8,23 +8,21 @@
 #include <vector>
 
 #include "dynamics/neighbours.h"
-#include "dynamics/passing_clumps.h"
 #include "dynamics/weights.h"
 #include "gravity/force_pass.h"
 
 namespace driftwell {
 namespace {
 
-constexpr size_t kMinParticles = 20;  // Halo finders usually drop smaller groups as noise.
 // The median velocity of this many of the deepest particles is a first estimate of the frame.
 constexpr size_t kSeedParticles = 31;
 // The frame is the mean velocity of at least this many, if so many are bound. A noisier one wears a small remnant away.
 constexpr size_t kFewestForVelocity = 100;
-// Several equally deep clumps keep the frame moving, so the search for passing ones cannot wait until it has settled.
-constexpr int kRoundsBetweenSearches = 15;
 // Most selections settle within twenty rounds. By this one, a round removes only a handful of particles.
 constexpr int kMaxRounds = 100;
-constexpr double kNearlyAll = 0.99;     // If this share of the mass is bound, no other frame is worth its cost.
+constexpr double kNearlyAll = 0.99;  // If this share of the mass is bound, no other frame is worth its cost.
+// The centre of mass gives a frame only to a system that keeps this share. Otherwise debris sets it, by chance.
+constexpr double kMostOfIt = 2.0 / 3;
 constexpr size_t kMostHeavyBodies = 3;  // As many as `is_dominated` allows.
 constexpr double kLightShare =
     0.05;  // Of a heavy body's mass. What is lighter does not compete with it for the centre.
@@ -42,33 +40,6 @@ struct Core {
       for (int axis = 0; axis < 3; ++axis) mean[axis] += weights[k] / total * value_of(members[k], axis);
     }
     return mean;
-  }
-
-  // The mean square error of the mean.
-  template <class Value>
-  double squared_noise(const Value& value_of) const {
-    const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
-    const Vector middle = mean(value_of);
-    double sum = 0;
-    for (size_t k = 0; k < members.size(); ++k) {
-      for (int axis = 0; axis < 3; ++axis) {
-        const double error = weights[k] / total * (value_of(members[k], axis) - middle[axis]);
-        sum += error * error;
-      }
-    }
-    return sum;
-  }
-
-  // Many light stars mark a centre more sharply than the few coarse particles that have its mass. So all count equally
-  // if that is less noisy, unless it disagrees with the mass, as it does where a fine satellite passes.
-  template <class Value>
-  Vector sharpest_mean(const Value& value_of) const {
-    constexpr double kAgreementInNoises = 2;
-    const Core equal{members, std::vector(members.size(), 1.0)};
-    const Vector by_weight = mean(value_of), by_count = equal.mean(value_of);
-    const double noise = squared_noise(value_of);
-    const bool agrees = squared_distance(by_weight, by_count) < kAgreementInNoises * kAgreementInNoises * noise;
-    return agrees && equal.squared_noise(value_of) < noise ? by_count : by_weight;
   }
 };
 
@@ -161,6 +132,7 @@ class Unbinding {
  public:
   enum class Frame {
     nucleus,         // The mean velocity of the deepest bound particles, in whichever nuclei they lie.
+    fixed,           // The `first_frame`.
     centre_of_mass,  // That of all that remain. A `first_frame` takes its place in the first round.
   };
 
@@ -175,7 +147,8 @@ class Unbinding {
   void run_round();
   bool finished() const { return finished_ || rounds_ == kMaxRounds; }
   const Particles& remaining() const { return remaining_; }
-  BoundSystem system() const { return {remaining_, mass_of(remaining_), centre_, velocity_}; }
+  const Vector& nucleus_velocity() const { return nucleus_velocity_; }
+  BoundSystem system() const { return {remaining_, mass_of(remaining_), centre_, frame_}; }
 
  private:
   bool is_bound(size_t i, const Vector& frame) const;
@@ -183,7 +156,6 @@ class Unbinding {
   std::vector<size_t> innermost_first() const;
   void find_nucleus();
   Particles bound_particles() const;
-  Particles without_passers() const;
 
   const Physics& physics_;
   Particles remaining_;
@@ -193,9 +165,8 @@ class Unbinding {
   const Frame frame_rule_;
   const std::optional<Vector> first_frame_;
   Vector frame_{};
+  Vector nucleus_velocity_{};
   Vector centre_{};
-  Vector velocity_{};
-  size_t count_when_searched_ = 0;  // How many remained at the last search for passing clumps.
   int rounds_ = 0;
   bool finished_ = false;
 };
@@ -242,7 +213,7 @@ void Unbinding::find_nucleus() {
   const auto bound = std::stable_partition(order.begin(), order.end(), [&](size_t i) { return is_bound(i, estimate); });
   const auto massive = std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
   if (massive == order.end()) return;  // Nothing is bound, in any frame.
-  order.erase(std::max({bound, order.begin() + kMinParticles, massive + 1}), order.end());
+  order.erase(std::max({bound, order.begin() + kFewestInASystem, massive + 1}), order.end());
 
   const Grid& grid = physics_.grid;
   const auto position = [&](size_t i, int axis) { return grid.position(axis, remaining_.position[axis][i]); };
@@ -251,16 +222,14 @@ void Unbinding::find_nucleus() {
   // What is left beside heavy bodies may be massless.
   const std::vector<double> weights =
       heavy.members.empty() ? weights_of(masses_of(remaining_, order)) : std::vector(order.size(), 1.0);
-  const Core core = core_of(order, weights, kMinParticles), wider_core = core_of(order, weights, kFewestForVelocity);
+  const Core core = core_of(order, weights, kFewestInASystem), wider_core = core_of(order, weights, kFewestForVelocity);
   if (const Core nucleus = heavy_nucleus_of(grid, remaining_, heavy, core); !nucleus.members.empty()) {
     frame_ = heavy.mean(velocity);
-    velocity_ = nucleus.mean(velocity);
     centre_ = nucleus.mean(position);
     return;
   }
   frame_ = wider_core.mean(velocity);
-  velocity_ = first_nucleus_of(grid, remaining_, wider_core).sharpest_mean(velocity);
-  centre_ = first_nucleus_of(grid, remaining_, core).sharpest_mean(position);
+  centre_ = first_nucleus_of(grid, remaining_, core).mean(position);
 }
 
 Particles Unbinding::bound_particles() const {
@@ -271,16 +240,8 @@ Particles Unbinding::bound_particles() const {
   return bound;
 }
 
-Particles Unbinding::without_passers() const {
-  const std::vector<size_t> order = innermost_first();
-  const size_t inner = *std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
-  return without_passing_clumps(physics_, remaining_, inner);
-}
-
 void Unbinding::run_round() {
-  // Passers would drag the centre of mass along.
-  if (rounds_ == 0 && frame_rule_ == Frame::centre_of_mass && anchor_) remaining_ = without_passers();
-  if (remaining_.size() >= kMinParticles) {
+  if (remaining_.size() >= kFewestInASystem) {
     const double unit = force_units(physics_).potential;
     potentials_.clear();
     for (const Force& force : compute_forces(physics_, remaining_)) potentials_.push_back(unit * force.potential);
@@ -288,22 +249,19 @@ void Unbinding::run_round() {
     find_nucleus();
     if (frame_rule_ == Frame::centre_of_mass && mass_ > 0)
       frame_ = rounds_ == 0 && first_frame_ ? *first_frame_ : bulk_velocity(physics_.grid, remaining_);
+    nucleus_velocity_ = frame_;
+    if (frame_rule_ == Frame::fixed) frame_ = *first_frame_;
     Particles bound = bound_particles();
-    const bool is_slow = ++rounds_ % kRoundsBetweenSearches == 0 && !bound.empty();
-    if (is_slow || (bound.size() == remaining_.size() && bound.size() != count_when_searched_)) {
-      Particles kept = without_passers();
-      if (kept.size() < remaining_.size()) bound = std::move(kept);
-      count_when_searched_ = remaining_.size();
-    }
+    ++rounds_;
     if (bound.size() == remaining_.size()) {
       finished_ = !anchor_;
       anchor_.reset();
     }
     remaining_ = std::move(bound);
   }
-  if (remaining_.size() < kMinParticles) {
+  if (remaining_.size() < kFewestInASystem) {
     remaining_ = {};
-    centre_ = velocity_ = {NAN, NAN, NAN};
+    centre_ = frame_ = {NAN, NAN, NAN};
     finished_ = true;
   }
 }
@@ -331,21 +289,37 @@ Vector bulk_velocity(const Grid& grid, const Particles& particles) {
   return mean;
 }
 
-BoundSystem unbind(const Physics& physics, const Particles& particles, const std::optional<Vector>& anchor,
-                   const RoundRunner& run) {
-  Unbinding first(physics, particles, anchor, Unbinding::Frame::nucleus);
-  while (!first.finished()) run(first.remaining().size(), [&] { first.run_round(); });
-  BoundSystem system = first.system();
+BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
+                                 const RoundRunner& run) {
+  const auto unbound = [&](const std::optional<Vector>& anchor, const std::optional<Vector>& frame) {
+    Unbinding unbinding(physics, particles, anchor, frame ? Unbinding::Frame::fixed : Unbinding::Frame::nucleus, frame);
+    while (!unbinding.finished()) run(unbinding.remaining().size(), [&] { unbinding.run_round(); });
+    return unbinding;
+  };
+  std::optional<Unbinding> first;
+  if (hint.velocity) first.emplace(unbound(std::nullopt, hint.velocity));
+  if (!first || first->remaining().empty()) first.emplace(unbound(hint.place, std::nullopt));
+  if (first->remaining().empty() || mass_of(first->remaining()) >= kNearlyAll * mass_of(particles))
+    return first->system();
+  // The first frame was a guess, and what it has cost never returns. So all begin again in the frame that it has led
+  // to.
+  const Unbinding second = unbound(std::nullopt, first->nucleus_velocity());
+  return second.remaining().empty() ? first->system() : second.system();
+}
 
+BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run) {
+  BoundSystem system = unbind_about_nucleus(physics, particles, hint, run);
+  const std::optional<Vector>& anchor = hint.place;
   const auto gains_from = [&](const std::optional<Vector>& first_frame) {
     if (system.mass >= kNearlyAll * mass_of(particles)) return false;
-    Unbinding other(physics, particles, system.members.empty() ? anchor : system.centre,
+    Unbinding other(physics, particles, system.members.empty() ? anchor : system.nucleus,
                     Unbinding::Frame::centre_of_mass, first_frame);
     bool may_win = true;
     while (may_win && !other.finished()) {
       run(other.remaining().size(), [&] {
         other.run_round();
-        may_win = mass_of(other.remaining()) > system.mass && (!anchor || include_most_of(system, other.remaining()));
+        may_win = mass_of(other.remaining()) > std::max(system.mass, kMostOfIt * mass_of(particles)) &&
+                  (!anchor || include_most_of(system, other.remaining()));
       });
     }
     if (may_win) system = other.system();

@@ -1,4 +1,8 @@
 // Finds the part of a set of particles that its own gravity holds together, such as what is left of a satellite.
+//
+// The particles must be those of one system, or of several that are bound to each other. A clump that only passes by is
+// held by its own gravity too, and would stay. The results have the same bits on every machine, provided that the
+// particles come in the same order.
 #pragma once
 
 #include <cmath>
@@ -9,28 +13,32 @@
 
 namespace driftwell {
 
+constexpr size_t kFewestInASystem = 20;  // Halo finders usually drop smaller groups as noise.
+
 struct BoundSystem {
   Particles members;  // In their first order. There are none if too few stay to be a system.
   double mass = 0;
-  // The mean position and velocity of the particles of the deepest nucleus.
-  Vector centre{NAN, NAN, NAN};
-  Vector velocity{NAN, NAN, NAN};
+  Vector nucleus{NAN, NAN, NAN};  // Roughly where its deepest nucleus lies.
+  Vector frame{NAN, NAN, NAN};    // The velocity in whose frame the members are bound.
 };
 
 // Runs one round, which costs about a force calculation for that many particles.
 using RoundRunner = std::function<void(size_t particles, const std::function<void()>& round)>;
 
+// What is known of the system that is wanted. Debris or a host may lie deeper than it does.
+struct Hint {
+  std::optional<Vector> place;     // The first frame is then that of the particles nearest to it,
+  std::optional<Vector> velocity;  // or this one.
+};
+
 // Each round computes the potential of the remaining particles alone, with the run's own method. It then removes those
-// with positive energy. If none goes, it removes the clumps that only pass by.
-//
-// What has gone never returns, so in a wrong frame the loss runs away. Debris misleads the centre of mass, and in a
-// merger a nucleus moves against its own halo. So this unbinds in both frames, and keeps the heavier system.
-// The result has the same bits on every machine, provided that the particles come in the same order.
-//
-// Debris or a host may lie deeper than the system that is wanted. With an `anchor`, the first frame is that of the
-// particles nearest to it, until all that is not bound in that frame has gone.
-BoundSystem unbind(const Physics& physics, const Particles& particles, const std::optional<Vector>& anchor,
-                   const RoundRunner& run);
+// with positive energy. In the end the frame is that of the deepest ones.
+BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
+                                 const RoundRunner& run);
+
+// In a merger a nucleus moves against its own halo, and in its frame the loss runs away. So this also unbinds in the
+// frame of the centre of mass, and gives that result if it is heavier and has most of the particles' mass.
+BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run);
 
 double mass_of(const Particles& particles);
 

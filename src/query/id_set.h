@@ -15,10 +15,17 @@ class IdSet {
   void insert(const IdSet& others) {
     for (const auto& [block, bits] : others.blocks_) blocks_[block] |= bits;
   }
+  void insert(const pb::Selection::IdSet& others) {
+    for (int k = 0; k < others.blocks_size(); ++k) blocks_[others.blocks(k)] |= others.bits(k);
+  }
   void erase(const IdSet& others) {
     for (const auto& [block, bits] : others.blocks_) {
       if ((blocks_[block] &= ~bits) == 0) blocks_.erase(block);
     }
+  }
+  bool contains(uint64_t id) const {
+    const auto block = blocks_.find(id / 64);
+    return block != blocks_.end() && (block->second >> id % 64 & 1) != 0;
   }
   size_t blocks() const { return blocks_.size(); }
 

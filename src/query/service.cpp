@@ -74,8 +74,7 @@ struct QueryService::Parts {
         answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),
         track_pieces(watch, answer_bytes(config) / kAnswersPerTrackPieces),
         max_remembered_body_bytes(answer_bytes(config) / kAnswersPerBody),
-        signed_alerts(config.signed_alerts),
-        group_errands(pool, net.rpc) {
+        signed_alerts(config.signed_alerts) {
     if (!config.series_folder.empty()) series.emplace(pool, room, net, config);
   }
 
@@ -180,7 +179,6 @@ struct QueryService::Parts {
   const uint64_t max_remembered_body_bytes;
   std::function<std::vector<std::string>()> signed_alerts;
   std::atomic<bool> sweep_due = false;
-  GroupErrands group_errands;
   std::optional<Series> series;
 };
 

@@ -1,8 +1,8 @@
 // The memory in which a server puts answers together. Queries of every kind claim their peak here before they work.
 //
-// An answer may wait for errands (query/groups/errands.h), and both wait for pieces of work (query/scheduler.h), on any
-// server. No circle of waits can last. Pieces wait for neither of the others, and an errand that has its memory waits
-// only for pieces. One that waits for an answer's memory gives up, and the server that sent it then does it.
+// An errand is work whose result several answers share, such as a catalogue (query/groups/catalogues.h). An answer may
+// wait for errands, and both wait for pieces of work (query/scheduler.h), on any server. No circle of waits can last.
+// Pieces wait for neither of the others, and an errand that has its memory waits only for pieces.
 #pragma once
 
 #include <list>

@@ -11,33 +11,31 @@ constexpr uint64_t kUsualMinCount = 50;  // Smaller groups come and go by chance
 
 Answerer ask_groups(Parameters& parameters) {
   return [min_count = parameters.whole("min_count", 1, UINT64_MAX).value_or(kUsualMinCount),
-          since = parameters.whole("since", 0, UINT64_MAX),
+          asked = parameters.origins(),
           format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room&) {
-    const SharedCatalogue catalogue = reader.pool().catalogues.get(reader, since);
-    std::vector<GroupModel> models;
-    for (const Catalogue::Group& group : catalogue->groups) models.push_back(group.measured);
+    const SharedCatalogue catalogue = reader.pool().catalogues.get(reader, asked);
     std::vector<uint64_t> ids, hosts, counts, sampled;
     std::vector<double> masses, type_masses, centres, velocities, radii;
-    for (const auto& [id, contender, measured, findings] : catalogue->groups) {
-      const auto count = static_cast<uint64_t>(std::llround(findings.count()));
+    for (const Group& group : catalogue->groups) {
+      const auto count = static_cast<uint64_t>(std::llround(group.count));
       if (count < min_count) continue;
-      ids.push_back(id);
-      const GroupModel* host = host_among(models, measured);
-      hosts.push_back(host ? catalogue->groups[host - models.data()].id : 0);
+      const auto& [centre, velocity] = group.place.middle;
+      ids.push_back(group.id);
+      hosts.push_back(group.host);
       counts.push_back(count);
-      sampled.push_back(findings.is_exact() ? 0 : 1);
-      masses.push_back(measured.mass);
-      type_masses.insert(type_masses.end(), findings.type_masses().begin(), findings.type_masses().end());
-      centres.insert(centres.end(), measured.centre.begin(), measured.centre.end());
-      velocities.insert(velocities.end(), measured.velocity.begin(), measured.velocity.end());
-      radii.push_back(measured.half_mass_radius);
+      sampled.push_back(group.system.members ? 0 : 1);
+      masses.push_back(group.mass);
+      type_masses.insert(type_masses.end(), group.type_masses.begin(), group.type_masses.end());
+      centres.insert(centres.end(), centre.begin(), centre.end());
+      velocities.insert(velocities.end(), velocity.begin(), velocity.end());
+      radii.push_back(group.half_mass_radius);
     }
     return table_response(
         reader,
         {make_array("ids", ids), make_array("hosts", hosts), make_array("counts", counts), make_array("masses", masses),
          make_array("type_masses", type_masses, {ids.size(), kTypes}), make_array("centres", centres, {ids.size(), 3}),
          make_array("velocities", velocities, {ids.size(), 3}), make_array("half_mass_radii", radii),
-         make_array("sampled", sampled), make_scalar("since", catalogue->reference_step.value)},
+         make_array("sampled", sampled), make_scalar("since", catalogue->origins->step.value)},
         format);
   };
 }

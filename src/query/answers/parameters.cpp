@@ -129,17 +129,47 @@ void Parameters::read_id_range(pb::Selection& selection) {
   selection.mutable_id_range()->set_last(range[1]);
 }
 
-void Parameters::read_groups(pb::Selection& selection) {
+google::protobuf::RepeatedPtrField<pb::Selection::IdRange> Parameters::sources() {
+  constexpr size_t kMaxSources = 100;
+  const std::vector<uint64_t> ends = named_ids("sources", 0);
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  for (size_t i = 0; i < ends.size(); i += 2) {
+    if (i + 1 == ends.size() || ends[i] > ends[i + 1])
+      throw HttpError(400, "write sources=FIRST,LAST,FIRST,LAST with the first and the last ID of each system");
+    ranges.emplace_back(ends[i], ends[i + 1]);
+  }
+  if (ranges.size() > kMaxSources) throw HttpError(400, "sources: name at most {} ranges of IDs", kMaxSources);
+  std::ranges::sort(ranges);
+  google::protobuf::RepeatedPtrField<pb::Selection::IdRange> sources;
+  for (const auto& [first, last] : ranges) {
+    if (!sources.empty() && sources.rbegin()->last() >= first)
+      throw HttpError(400, "sources: the ID {} is in two ranges, but a particle has only one source", first);
+    pb::Selection::IdRange& range = *sources.Add();
+    range.set_first(first);
+    range.set_last(last);
+  }
+  return sources;
+}
+
+pb::Selection::Groups Parameters::origins() {
   pb::Selection::Groups groups;
+  if (const std::optional<uint64_t> since = whole("since", 0, UINT64_MAX)) groups.set_since(*since);
+  *groups.mutable_sources() = sources();
+  return groups;
+}
+
+void Parameters::read_groups(pb::Selection& selection) {
+  const bool uses_sources = was_asked_for("sources");
+  pb::Selection::Groups groups = origins();
   for (const uint64_t id : named_ids("group", 1)) groups.add_members(id);
   for (const uint64_t id : named_ids("debris", 1)) groups.add_debris(id);
   for (const uint64_t id : named_ids("not_group", 1)) groups.add_excluded(id);
-  const std::optional<uint64_t> since = whole("since", 0, UINT64_MAX);
-  if (groups.ByteSizeLong() == 0) {
-    if (since) throw HttpError(400, "since is used here only with group, not_group or debris");
+  if (groups.members_size() + groups.debris_size() + groups.excluded_size() == 0) {
+    if (groups.has_since() || (groups.sources_size() > 0 && !uses_sources))
+      throw HttpError(400, "{} is used here only with group, not_group or debris",
+                      groups.has_since() ? "since" : "sources");
     return;
   }
-  if (since) groups.set_since(*since);
   groups.set_share(selection.has_sample() ? selection.sample() : 1);
   *selection.mutable_groups() = std::move(groups);
 }

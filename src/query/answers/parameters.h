@@ -38,6 +38,10 @@ class Parameters {
   // From `sphere`, `box`, `types`, `sample`, `galaxy`, `id_range`, the groups, `cut` with its frame, and `ids` or the
   // body.
   pb::Selection selection();
+  // The ranges of IDs in `sources`, rising. A query that uses them itself must read them before its selection.
+  google::protobuf::RepeatedPtrField<pb::Selection::IdRange> sources();
+  // From `since` and `sources`, which say where groups come from.
+  pb::Selection::Groups origins();
   // From `ids` and the body. Sorted, and without repeats.
   std::vector<uint64_t> ids();
 

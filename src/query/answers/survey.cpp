@@ -22,12 +22,6 @@ constexpr double kCountedOfSmallest = 100;
 // Finding the peaks takes about as long for one parcel as encoding this many items of an answer.
 constexpr uint64_t kItemsInParcel = 60;
 
-// A zoomed sample has about this many particles from each of several nested cubes. Each cube holds so many times the
-// particles of the one inside it, and the innermost reaches at least so many of the peak's radii.
-constexpr double kSampledInCube = 4000;
-constexpr double kGrowthOfCubes = 8;
-constexpr double kInnerCubeInRadii = 3;
-
 double total_count(const Cells& types) {
   const std::vector<uint64_t> counts = types.counts();
   return static_cast<double>(std::accumulate(counts.begin(), counts.end(), uint64_t{0}));
@@ -62,32 +56,6 @@ void draw_first_sample(StepReader& reader, const Cells& types, PeakSurvey& surve
   }
 }
 
-struct Cube {
-  double half_width;
-  double share;
-};
-
-// From the inside out. The last is infinite.
-std::vector<Cube> nested_cubes(const PeakSurvey& survey, const DensityPeak& peak) {
-  std::vector<std::pair<double, double>> counts_by_reach;  // A parcel counts as soon as a cube may touch it.
-  for (const Parcel& parcel : survey.parcels) {
-    counts_by_reach.emplace_back(reach_from(peak.centre, parcel.centre) - std::sqrt(parcel.variance),
-                                 parcel.count / survey.parcel_share);
-  }
-  std::ranges::sort(counts_by_reach);
-  std::vector<Cube> cubes;
-  double inside = 0, wanted = kSampledInCube;
-  for (const auto& [reach, count] : counts_by_reach) {
-    if (inside + count > wanted && inside > 0 && reach >= kInnerCubeInRadii * peak.radius) {
-      cubes.push_back({reach, std::min(kSampledInCube / inside, 1.0)});
-      wanted = kGrowthOfCubes * std::max(inside, wanted);
-    }
-    inside += count;
-  }
-  cubes.push_back({INFINITY, std::min(kSampledInCube / inside, 1.0)});
-  return cubes;
-}
-
 }  // namespace
 
 PeakSurvey survey_peaks(StepReader& reader, const pb::Selection& selection, const Cells& types, uint64_t sample_count) {
@@ -107,16 +75,16 @@ PeakSurvey survey_peaks(StepReader& reader, const pb::Selection& selection, cons
   });
   // In a large selection the cells limit what is found, and not the noise in them. The holders' fixed samples are then
   // enough, unless they would miss heavy bodies.
-  if (resolution_count(types, sample_count) * kFixedSampleShare >= 2 * kCountedOfSmallest &&
-      !survey.selection.has_favour()) {
-    survey.parcel_share = kFixedSampleShare;
-  }
+  const bool is_large = resolution_count(types, sample_count) * kFixedSampleShare >= 2 * kCountedOfSmallest;
+  const double counted_share = is_large && !survey.selection.has_favour() ? kFixedSampleShare : 1;
   pb::Selection counted = selection;
-  thin(counted, survey.parcel_share);
+  thin(counted, counted_share);
   const Sums sums = reader.take_census(counted, census);
-  reader.compute(sums.words.size(), [&] { survey.parcels = parcels_of(census, sums, physics.grid); });
-  reader.compute(kItemsInParcel * survey.parcels.size(),
-                 [&] { survey.peaks = find_density_peaks(survey.parcels, survey.softening); });
+  std::vector<Parcel> parcels;
+  reader.compute(sums.words.size(), [&] { parcels = parcels_of(census, sums, physics.grid); });
+  reader.compute(kItemsInParcel * parcels.size(),
+                 [&] { survey.peaks = find_density_peaks(std::move(parcels), survey.softening); });
+  for (DensityPeak& peak : survey.peaks) peak.mass /= counted_share;
   return survey;
 }
 
@@ -129,39 +97,6 @@ void add_resolution(std::vector<Array>& arrays, const Cells& types, uint64_t sam
   const double count = resolution_count(types, sample_count);
   arrays.push_back(make_scalar("resolution_count", static_cast<uint64_t>(count)));
   arrays.push_back(make_scalar("resolution_mass", count * particle_mass));
-}
-
-std::vector<Particles> draw_zoomed_samples(StepReader& reader, const PeakSurvey& survey,
-                                           std::span<const DensityPeak> peaks) {
-  if (peaks.empty()) return {};
-  std::vector<std::vector<Cube>> cubes;
-  std::vector<pb::Selection> selections;
-  for (const DensityPeak& peak : peaks) {
-    reader.compute(survey.parcels.size(), [&] { cubes.push_back(nested_cubes(survey, peak)); });
-    for (const Cube& cube : cubes.back()) {
-      const bool is_last = std::isinf(cube.half_width);
-      selections.push_back(is_last ? survey.selection : within_cube(survey.selection, peak.centre, cube.half_width));
-      thin(selections.back(), cube.share);
-    }
-  }
-  const std::vector<Particles> drawn = reader.pick_each(selections);
-
-  std::vector<Particles> samples(peaks.size());
-  auto next = drawn.begin();
-  for (size_t peak = 0; peak < peaks.size(); ++peak) {
-    double covered = 0;
-    for (const Cube& cube : cubes[peak]) {
-      const Particles& particles = *next++;
-      for (size_t i = 0; i < particles.size(); ++i) {
-        if (reach_from(peaks[peak].centre, position_of(reader.physics().grid, particles, i)) < covered) continue;
-        Particle particle = particles.get(i);
-        particle.mass /= chance_of_keeping(survey.selection, cube.share, particle.mass);
-        samples[peak].push_back(particle);
-      }
-      covered = cube.half_width;
-    }
-  }
-  return samples;
 }
 
 }  // namespace driftwell

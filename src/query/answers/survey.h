@@ -1,6 +1,6 @@
-// A survey finds the peaks of density in a selection, for `centres` and `bound`. A sample only plans the cells of a
-// census (query/holder/census.h), which the holders then take. So a system is found even if the sample has only a few
-// of its particles. The cost is bounded, and the result does not depend on the split.
+// A survey finds the peaks of density in a selection, for `centres` and for the sources of systems. A sample only plans
+// the cells of a census (query/holder/census.h), which the holders then take. So a system is found even if the sample
+// has only a few of its particles. The cost is bounded, and the result does not depend on the split.
 #pragma once
 
 #include "dynamics/density_peaks.h"
@@ -13,12 +13,9 @@ struct PeakSurvey {
   pb::Selection selection;  // It favours heavy particles, if samples of it must.
   Particles sample;         // Of all types, without velocities.
   double share = 1;
-  uint32_t common_types = 0;  // A bit for each type that is selected and not rare.
-  Particles rare;             // All the selected particles of the other types, without velocities.
-  double softening = 0;       // The least of the sampled types.
-
-  std::vector<Parcel> parcels;
-  double parcel_share = 1;         // The share of the selection that the parcels hold.
+  uint32_t common_types = 0;       // A bit for each type that is selected and not rare.
+  Particles rare;                  // All the selected particles of the other types, without velocities.
+  double softening = 0;            // The least of the sampled types.
   std::vector<DensityPeak> peaks;  // Densest first.
 };
 
@@ -27,10 +24,5 @@ PeakSurvey survey_peaks(StepReader& reader, const pb::Selection& selection, cons
 
 // Adds `resolution_count` and `resolution_mass` to an answer. Such a survey may miss a system that is smaller.
 void add_resolution(std::vector<Array>& arrays, const Cells& types, uint64_t sample_count);
-
-// For each peak, a sample of the whole selection that is densest at that peak and ever thinner away from it. Each
-// particle has the mass that it stands for. It takes one round of scans.
-std::vector<Particles> draw_zoomed_samples(StepReader& reader, const PeakSurvey& survey,
-                                           std::span<const DensityPeak> peaks);
 
 }  // namespace driftwell

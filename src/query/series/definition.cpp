@@ -83,8 +83,13 @@ class Followed {
       return;
     }
     HttpRequest catalogue{.parameters = {{"min_count", "1"}}};
-    if (request.parameters.contains("since")) catalogue.parameters["since"] = request.parameters["since"];
-    if (query.ask != ask_groups && !names_groups(request)) request.parameters.erase("since");
+    for (const char* name : {"since", "sources"}) {
+      if (request.parameters.contains(name)) catalogue.parameters[name] = request.parameters[name];
+    }
+    if (query.ask != ask_groups && !names_groups(request)) {
+      request.parameters.erase("since");
+      if (query.ask != ask_bound && query.ask != ask_centres) request.parameters.erase("sources");
+    }
     locate_ = parse_query(ask_groups, catalogue);
   }
 

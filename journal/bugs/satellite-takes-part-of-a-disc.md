@@ -1,4 +1,4 @@
-# A satellite that moves with its host's disc gets part of that disc (open)
+# A satellite that moves with its host's disc gets part of that disc
 
 **Found by.** An independent tester of the fixes (a model).
 
@@ -13,13 +13,11 @@
 
 **The cause.** The host's model is spherical and isotropic, so it is far less dense in phase space than the disc. The satellite wins all the particles that it binds, and they then bind more.
 
-**What is fixed.** In the step `since`, a group now ends at its Jacobi radius if its members beyond that are flat, and there is as much mass all along its orbit (`find_skirt`). That costs a second measurement.
+**A first fix.** In the step `since`, a group now ends at its Jacobi radius if its members beyond that are flat, and there is as much mass all along its orbit (`find_skirt`). That costs a second measurement.
 `test_a_satellite_in_a_disc_gets_nothing_that_the_tide_would_take` shows it. The disc's particles within that radius are bound to the satellite, and still count.
 
 **What else was tried.** We raised the host's density to that which is counted along the orbit. That gave 1.0 to 4.6, and lost one satellite of 15. Ending every satellite at its Jacobi radius during the fits gave 1.05 to 4.5, and made the inclined ones 7% too light.
 
-**Is a fix left to try?** Yes: a model of the host that depends on angular momentum as well as on energy. That is a new design of the fits, and we have not built it.
+**The fix.** [Systems are now tracked](../tracked-systems.md). A satellite with a label has only its own particles. One without is compared with the disc at another place on its orbit, and no longer with a spherical model.
 
-**What a user can do.** Use `bound` on the satellite's own particles.
-
-**The test.** `tests/known_issues/test_satellite_in_a_disc.py`.
+**The test.** `test_a_satellite_takes_little_of_the_disc_about_it`.

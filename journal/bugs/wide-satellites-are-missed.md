@@ -1,6 +1,6 @@
-# `groups` and `centres` miss a satellite that overlaps its host's centre (open)
+# `groups` and `centres` miss a satellite that overlaps its host's centre
 
-**Found by.** Our trials of [diffuse satellites](bugs/centres-missed-a-diffuse-satellite.md).
+**Found by.** Our trials of [diffuse satellites](centres-missed-a-diffuse-satellite.md).
 
 **How it shows.** A Plummer sphere of 500 particles, with a scale of 7, rests 7 from the centre of a host with twenty times its mass and a scale of 10. Neither query lists it, although `bound` of its own particles keeps it.
 It depends on the seed. Of 22 satellites at rest within the host's scale radius, with scales of 0.4 to 0.6 of their distance, only 5 were found. All 6 with the scale 5 at the distance 14 were found.
@@ -15,8 +15,6 @@ We let only heavier or concentric rivals end a model. That found 2 more of 38 sa
 
 We then took each model's centre from its inner third in place of its inner twentieth. Of 24 scenes, that found three more satellites and lost two others, and none with the scale 7. So we took it out too.
 
-**Is a fix left to try?** Yes: fitting a host and a satellite together, with each particle shared between them by its likelihood. That is a new design of the fits, and we have not built it. We know of no smaller one.
+**The fix.** [Systems are now tracked](../tracked-systems.md). Such a satellite is found if it is a `galaxy`, or if its IDs are named in `sources`. Without either, one step does not show it, and the guide says so: it is a limit of the method, and no longer a broken promise.
 
-**What a user can do.** Select the satellite's own particles, by `galaxy` or by their IDs.
-
-**The test.** `tests/known_issues/test_systems_that_are_missed.py`.
+**The test.** `test_a_satellite_as_wide_as_its_host_is_found` and `test_a_diffuse_galaxy_deep_in_another_is_a_group_and_a_centre`.

@@ -1,0 +1,310 @@
+#include "query/groups/sources.h"
+
+#include <map>
+#include <set>
+
+#include "dynamics/galaxy_ids.h"
+#include "dynamics/systems/clumps.h"
+#include "dynamics/systems/orbits.h"
+#include "dynamics/weights.h"
+#include "query/answers/survey.h"
+#include "query/groups/places.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kSampleAtAPeak = 256, kSampleToFit = 8000;
+constexpr size_t kMaxPeaks = 5000;  // Each system is compared with each.
+constexpr size_t kNearestToAPeak = 32;
+// A clump is fitted in spheres that grow by this factor, until that adds less than this share to it.
+constexpr double kGrowth = 3, kGainThatMatters = 0.2;
+constexpr double kGainOfALoneClump = 0.02;  // It has no host's particles to run away into.
+constexpr int kMaxGrowths = 10;
+// A system that no peak shows counts if it has so many sampled particles. So many are looked for in each label.
+constexpr size_t kFewestBehind = 100;
+constexpr int kMaxSystemsBehind = 3;
+
+// Where a system may be.
+struct Nucleus {
+  Phase middle;
+  double radius = 0;
+  double mass = 0;           // A first guess at its system's.
+  double extent = 0;         // If nothing is bound within this distance, it is no system.
+  bool is_sharp = false;     // Its middle comes from many particles.
+  std::optional<Well> well;  // Set if an unbinding has already told it from the others.
+};
+
+Sample draw_label(Sampler& sampler, std::span<const IdRange> ranges, const std::optional<Ball>& ball) {
+  Sample sample;
+  for (const IdRange& ids : ranges) sample.add(sampler.draw_roughly({ids, ball}, kSampleToFit));
+  return sample;
+}
+
+// For each label, the peaks at which it has the most particles, heaviest first.
+std::vector<std::vector<Nucleus>> nuclei_at_peaks(Sampler& sampler, const Labels& labels,
+                                                  std::optional<size_t> most_peaks) {
+  std::vector<DensityPeak> peaks =
+      survey_peaks(sampler.reader(), sampler.selection(), sampler.types(), kSampleForClumps).peaks;
+  std::erase_if(peaks, [](const DensityPeak& peak) { return !peak.is_significant(); });
+  std::ranges::stable_sort(peaks, std::greater(), &DensityPeak::mass);
+  peaks.resize(std::min(most_peaks.value_or(SIZE_MAX), peaks.size()));
+  if (peaks.size() > kMaxPeaks)
+    throw HttpError(413, "step {} has more than {} peaks of density, which is too many for a catalogue",
+                    sampler.reader().step().value, kMaxPeaks);
+  std::vector<std::vector<Nucleus>> nuclei(labels.size());
+  for (const DensityPeak& peak : peaks) {
+    const Sample near = sampler.draw_roughly({.ball = Ball{{peak.centre}, 2 * peak.radius}}, kSampleAtAPeak);
+    std::map<size_t, std::vector<Body>> by_label;
+    for (size_t i = 0; i < near.size(); ++i)
+      by_label[labels.of(near.particles.id[i])].push_back(body_of(sampler.physics(), near.particles, i));
+    if (by_label.empty()) continue;
+    const auto& [label, bodies] =
+        *std::ranges::max_element(by_label, {}, [](const auto& one) { return one.second.size(); });
+    // The survey's cells may be far wider than a small clump, so this closes in on it.
+    std::vector<Body> inner = bodies;
+    while (inner.size() > kNearestToAPeak)
+      inner = nearest_of(inner, mean_of(inner).position, std::max(kNearestToAPeak, inner.size() * 3 / 4));
+    nuclei[label].push_back(
+        {{mean_of(inner).position, median_of(inner).velocity}, peak.radius, peak.mass, peak.saddle_distance});
+  }
+  return nuclei;
+}
+
+// Finds the clumps of one label.
+class ClumpSearch {
+ public:
+  ClumpSearch(Sampler& sampler, std::vector<IdRange> ranges, std::vector<Nucleus> nuclei)
+      : sampler_(sampler),
+        ranges_(std::move(ranges)),
+        whole_(draw_label(sampler, ranges_, std::nullopt)),
+        nuclei_(std::move(nuclei)) {
+    if (!(mass_of(whole_.particles) > 0)) return;
+    const bool has_a_passer = look_behind();
+    if (!has_a_passer && !nuclei_.empty() && !has_few_bodies()) look_for_a_host_without_a_peak();
+    fit_all();
+    for (int found = 0; found < kMaxSystemsBehind && !clumps_.empty() && look_behind(); ++found) fit_all();
+  }
+
+  // The lightest first.
+  const std::vector<Well>& clumps() const { return clumps_; }
+  // That of the heaviest system, which gets the rest.
+  Hint hint() const {
+    if (nuclei_.empty()) return {};
+    const Nucleus& first = nuclei_.front();
+    return {first.middle.position, first.is_sharp ? std::optional(first.middle.velocity) : std::nullopt};
+  }
+
+ private:
+  std::vector<Body> bodies_in(const Ball& ball) const {
+    return bodies_of(sampler_.physics(), draw_label(sampler_, ranges_, ball).particles);
+  }
+
+  Sample without(std::span<const Well> clumps) const {
+    Mask is_taken(whole_.size());
+    sampler_.reader().compute(whole_.size() * clumps.size(), [&] {
+      for (size_t i = 0; i < whole_.size(); ++i) {
+        const Body body = body_of(sampler_.physics(), whole_.particles, i);
+        is_taken[i] = std::ranges::any_of(clumps, [&](const Well& clump) { return clump.holds(body); });
+      }
+    });
+    return whole_.where(is_taken, false);
+  }
+
+  // Whether a few bodies, such as black holes, have most of the mass. All else then moves about their centre of mass.
+  bool has_few_bodies() const { return effective_count(whole_.particles.mass) < kFewestInASystem; }
+
+  Phase middle_of(const Sample& sample) const {
+    Phase middle;
+    sampler_.reader().compute(kItemsInAPass * sample.size(),
+                              [&] { middle = median_by_mass(bodies_of(sampler_.physics(), sample.particles)); });
+    return middle;
+  }
+
+  // A flat core is no peak beside a compact satellite. The heaviest peak is such a satellite if it is the lesser part
+  // of the label, and lies well away from the middle of the rest.
+  void look_for_a_host_without_a_peak() {
+    constexpr double kGreatestShare = 0.4, kApartInRadii = 4, kExtentInRadii = 10, kNoiseInSparseness = 1.15;
+    Nucleus top = nuclei_.front();
+    top.extent = kExtentInRadii * top.radius;
+    const double mass = mass_of(whole_.particles);
+    Phase middle = middle_of(whole_);
+    const std::optional<Well> clump = grow(top, middle, {&middle, 1});
+    if (!clump || clump->mass() > kGreatestShare * mass) return;
+    const Sample rest = without({&*clump, 1});
+    if (!(mass_of(rest.particles) > 0)) return;
+    middle = middle_of(rest);
+    const bool is_apart =
+        distance(middle.position, clump->middle().position) > kApartInRadii * clump->half_mass_radius();
+    const bool moves = squared_distance(middle.velocity, clump->middle().velocity) > -clump->potential_at(0);
+    if (!is_apart && !moves) return;
+    // A nucleus that swings through its own halo keeps the densest part of that halo about it.
+    const std::vector<Body> bodies = bodies_of(sampler_.physics(), rest.particles);
+    const auto sparseness_at = [&](const Vector& place) {
+      return distance(nearest_of(bodies, place, kFewestBehind).back().position, place);
+    };
+    if (sparseness_at(middle.position) > kNoiseInSparseness * sparseness_at(clump->middle().position)) return;
+    const BoundSystem host = unbind_about_nucleus(sampler_.physics(), rest.particles,
+                                                  {middle.position, middle.velocity}, runner_of(sampler_.reader()));
+    if (host.mass > mass_of(rest.particles) / 2)
+      nuclei_.push_back({.middle = middle, .mass = 2 * mass, .is_sharp = true});
+  }
+
+  void fit_all() {
+    std::ranges::stable_sort(nuclei_, std::greater(), &Nucleus::mass);
+    clumps_.clear();
+    if (nuclei_.size() < 2) return;
+    // A cold disc is missed by a control whose place is a little off, so the main host needs its best place.
+    if (Nucleus& first = nuclei_.front(); !std::exchange(first.is_sharp, true)) {
+      const Place place = place_of(sampler_.reader(), whole_, first.middle.position);
+      const auto distance_to = [&](const Nucleus& nucleus) {
+        return distance(nucleus.middle.position, place.middle.position);
+      };
+      if (place.density > 0 && std::ranges::min_element(nuclei_, {}, distance_to) == nuclei_.begin())
+        first.middle = place.middle;
+    }
+    std::vector<Nucleus> hosts{nuclei_.front()};
+    const std::optional<Phase> common =
+        has_few_bodies() ? std::optional(mean_of(bodies_of(sampler_.physics(), whole_.particles))) : std::nullopt;
+    for (const Nucleus& nucleus : std::span(nuclei_).subspan(1)) {
+      const auto tide_of = [&](const Nucleus& host) {
+        const double apart = distance(host.middle.position, nucleus.middle.position) + host.radius;
+        return host.mass / (apart * apart * apart);
+      };
+      std::vector<Phase> heavier;
+      for (const Nucleus& host : hosts) heavier.push_back(host.middle);
+      std::optional<Well> clump =
+          nucleus.well ? nucleus.well
+                       : grow(nucleus, common.value_or(std::ranges::max(hosts, {}, tide_of).middle), heavier);
+      if (!clump) continue;
+      hosts.push_back({clump->middle(), clump->half_mass_radius(), clump->mass()});
+      clumps_.push_back(std::move(*clump));
+    }
+    std::ranges::stable_sort(clumps_, {}, &Well::mass);
+  }
+
+  std::optional<Well> grow(const Nucleus& nucleus, const Phase& host, std::span<const Phase> heavier) const {
+    std::optional<Well> best;
+    double best_count = 0;
+    Ball ball{nucleus.middle, nucleus.radius};
+    for (int growth = 0; growth < kMaxGrowths && (best || growth == 0 || ball.radius < nucleus.extent); ++growth) {
+      ball.radius *= kGrowth;
+      const Sample sample = draw_label(sampler_, ranges_, ball);
+      const std::vector<Body> near = bodies_of(sampler_.physics(), sample.particles);
+      const std::vector<Body> control = bodies_in({control_place(host, ball.middle), ball.radius, ball.speed});
+      std::optional<Well> wider;
+      sampler_.reader().compute(8 * kItemsInAPass * (near.size() + control.size()), [&] {
+        wider = fit_clump(sampler_.physics().G, near, control, ball.middle, host, heavier, ball.radius);
+      });
+      if (best && (!wider || wider->mass() < (1 - kGainThatMatters) * best->mass())) break;
+      if (!wider && sample.is_whole && whole_.is_whole && sample.size() == whole_.size()) break;
+      if (!wider) continue;
+      double count = 0;
+      for (size_t i = 0; i < near.size(); ++i) count += wider->holds(near[i]) ? sample.stands_for[i] : 0;
+      const Phase place = control_place(host, wider->middle());
+      const bool is_alone =
+          std::ranges::all_of(control, [&](const Body& body) { return wider->energy_about(place, body) >= 0; });
+      const double gain = 1 + (is_alone ? kGainOfALoneClump : kGainThatMatters);
+      const bool has_settled = best && wider->mass() < gain * best->mass() && count < gain * best_count;
+      best = std::move(wider);
+      best_count = count;
+      if (has_settled) break;
+      ball.middle = best->middle();
+      ball.speed = 2 * std::sqrt(-2 * best->potential_at(0));
+    }
+    return best;
+  }
+
+  // A dense system that flies through a diffuse one has the only peak. The other shows in what the first leaves over.
+  bool look_behind() {
+    const Physics& physics = sampler_.physics();
+    const RoundRunner run = runner_of(sampler_.reader());
+    const Sample unclaimed = without(clumps_);
+    const BoundSystem first = unbind_about_nucleus(physics, unclaimed.particles, hint(), run);
+    const Sample rest = unclaimed.where(unclaimed.among(first.members), false);
+    if (rest.size() < kFewestBehind) return false;
+    const BoundSystem behind = unbind_about_nucleus(physics, rest.particles, {}, run);
+    if (behind.members.size() < kFewestBehind) return false;
+
+    // Until the other peaks have their particles, a lighter system may be a piece of one of theirs.
+    if (clumps_.empty() && nuclei_.size() > 1 && behind.mass < first.mass) return false;
+    const auto outline_of = [&](const BoundSystem& system) { return Outline(bodies_of(physics, system.members)); };
+    if (!first.members.empty() && are_bound(physics.G, outline_of(first), outline_of(behind))) return false;
+    const Nucleus found = nucleus_of(behind, rest);
+    const auto is_its_peak = [&](const Nucleus& other) {
+      return !other.well && &other != &nuclei_.front() &&
+             Ball{found.middle, kGrowth * other.radius, found.well->ball().speed / 2}.holds(other.middle);
+    };
+    if (std::ranges::any_of(nuclei_, is_its_peak)) return false;
+    if (!nuclei_.empty()) nuclei_.erase(nuclei_.begin());
+    if (!first.members.empty()) nuclei_.push_back(nucleus_of(first, unclaimed));
+    nuclei_.push_back(found);
+    return true;
+  }
+
+  Nucleus nucleus_of(const BoundSystem& system, const Sample& candidates) const {
+    const Physics& physics = sampler_.physics();
+    Well well;
+    sampler_.reader().compute(kItemsInAPass * candidates.size(), [&] {
+      well = well_of(physics.G, bodies_of(physics, system.members), {system.nucleus, system.frame});
+      well.limit_to_mass(bodies_of(physics, candidates.particles), system.mass);
+    });
+    return {.middle = well.middle(),
+            .radius = well.half_mass_radius(),
+            .mass = system.mass,
+            .is_sharp = true,
+            .well = well};
+  }
+
+  Sampler& sampler_;
+  const std::vector<IdRange> ranges_;
+  const Sample whole_;
+  std::vector<Nucleus> nuclei_;  // The heaviest first.
+  std::vector<Well> clumps_;
+};
+
+}  // namespace
+
+size_t SourceList::source_of(uint64_t id, const Phase& then) const {
+  const auto takes_it = [&](size_t source) { return !all[source].clump || all[source].clump->holds(then); };
+  return *std::ranges::find_if(of_label[labels.of(id)], takes_it);
+}
+
+// The galaxies that a sample misses are found in samples of the gaps between the others.
+std::vector<uint64_t> list_galaxies(Sampler& sampler) {
+  std::vector<uint64_t> ids = sampler.whole().particles.id, galaxies = galaxies_among(ids);
+  for (size_t known = 0; !sampler.whole().is_whole && galaxies.size() > known; galaxies = galaxies_among(ids)) {
+    known = galaxies.size();
+    for (size_t k = 0; k <= known; ++k) {
+      const uint64_t first = k == 0 ? 0 : galaxy_id_base(galaxies[k - 1] + 1);
+      const uint64_t end = k == known ? 0 : galaxy_id_base(galaxies[k]);
+      if (first == end) continue;
+      const Particles found =
+          draw_sample(sampler.reader(), sampler.selection_of({{first, end - 1}}), kSampleAtAPeak, positions_only());
+      ids.insert(ids.end(), found.id.begin(), found.id.end());
+    }
+  }
+  return galaxies;
+}
+
+SourceList find_sources(Sampler& sampler, Labels labels, std::optional<size_t> most_peaks) {
+  std::vector<std::vector<Nucleus>> nuclei = nuclei_at_peaks(sampler, labels, most_peaks);
+  SourceList sources{std::move(labels)};
+  for (size_t label = 0; label < sources.labels.size(); ++label) {
+    std::vector<size_t>& indices = sources.of_label.emplace_back();
+    const auto add = [&](Source source) {
+      indices.push_back(sources.all.size());
+      sources.all.push_back(std::move(source));
+    };
+    if (sources.labels.is_named(label)) {
+      add({.label = label,
+           .hint = {nuclei[label].empty() ? std::nullopt : std::optional(nuclei[label].front().middle.position)}});
+      continue;
+    }
+    const ClumpSearch search(sampler, sources.labels.ranges_of(label), std::move(nuclei[label]));
+    for (const Well& clump : search.clumps()) add({label, clump, {clump.middle().position, clump.middle().velocity}});
+    add({.label = label, .hint = search.hint()});
+  }
+  return sources;
+}
+
+}  // namespace driftwell

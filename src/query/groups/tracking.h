@@ -1,0 +1,60 @@
+// Follows the systems of a reference step into any other step. journal/tracked-systems.md says why it does so.
+//
+//  1. Each system has a source (sources.h), and a core of the particles that were most bound in the reference step.
+//  2. Those particles show where it is now.
+//  3. The sources are unbound one at a time, the lightest first. What one loses is offered to its host, which is the
+//     heavier system whose potential is deepest at its place. So nothing ever passes from a host to its satellite.
+//  4. A system whose core coincides with a heavier one's has merged with it, and offers it all that it has.
+//
+// A catalogue depends on its own step and the reference step alone, and not on the servers or the slices.
+#pragma once
+
+#include "query/groups/measurer.h"
+
+namespace driftwell {
+
+// A system that has more particles than this in and around it is measured in a sample.
+constexpr uint64_t kSampleOfAGroup = 60'000;
+
+// What the reference step says. Its numbers are in that step's units.
+struct Origins {
+  struct Origin {
+    size_t source = 0;
+    uint64_t id = 0;  // It is 0 if nothing of the source was bound.
+    double source_mass = 0;
+    double bound_mass = 0;
+    double half_mass_radius = 0;
+    std::vector<uint64_t> core_ids;  // If nothing was bound, any few of its particles. They rise.
+  };
+
+  Step step;
+  SourceList sources;
+  std::vector<Origin> all;  // The lightest source comes first.
+};
+
+struct Group {
+  uint64_t id = 0;
+  uint64_t host = 0;
+  System system;  // Without its outline.
+  double count = 0;
+  double mass = 0;
+  std::array<double, kTypes> type_masses{};
+  Place place;
+  double half_mass_radius = 0;
+};
+
+// No particle is in two groups. Of those that could hold it, it is in the one with the fewest sources.
+struct Catalogue {
+  std::shared_ptr<const Origins> origins;
+  std::vector<Group> groups;  // The heaviest first.
+
+  // The other groups to whose members that one has no claim.
+  std::vector<const System*> satellites_of(const Group& group) const;
+};
+
+// These block, and throw as the readers do.
+Catalogue make_first_catalogue(StepReader& reader, std::span<const IdRange> named);
+// `reference` reads the step of the origins.
+Catalogue make_later_catalogue(StepReader& reader, StepReader& reference, std::shared_ptr<const Origins> origins);
+
+}  // namespace driftwell
