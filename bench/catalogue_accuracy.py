@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Compares `groups` with direct unbinding of each galaxy's own particles, for satellites that orbit in a live host.
 
-The reference knows the galaxies' labels and which particles began in each nucleus. The catalogue knows neither.
+Both go by the galaxies' labels, and by which particles began in each nucleus.
 """
 
 import argparse

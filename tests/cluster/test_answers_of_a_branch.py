@@ -2,7 +2,7 @@
 
 from support.runs import Runs
 
-MODEL = "encounter:n=8000,2.mass_factor=0.15,2.pericentre=40,2.separation=120"
+MODEL = "merger:n=8000"  # Its galaxies have no numbers, so the step `since` decides whose each particle is.
 
 
 def test_a_branch_does_not_get_the_answer_that_its_parent_just_gave(start_pool):

@@ -127,3 +127,8 @@ def test_the_heavy_stars_of_a_cluster_are_no_centres(run_of, count):
 def test_close_black_holes_hold_their_stars_together(run_of, radius, mass_of_stars):
     run = run_of(three_holes(np.random.default_rng(1), radius, mass_of_stars))
     assert run.groups().counts == pytest.approx([run.bound().bound_count], rel=0.03)
+
+
+def test_the_tracers_of_black_holes_on_a_wide_orbit_are_in_groups(run_of):
+    run = run_of(three_holes(np.random.default_rng(1), 30, 0))
+    assert run.groups().counts.sum() > 0.95 * run.bound().bound_count

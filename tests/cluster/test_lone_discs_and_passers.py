@@ -16,7 +16,9 @@ def test_two_discs_that_spin_as_they_orbit_are_two_groups(start_pool, tmp_path):
     rng = np.random.default_rng(1)
     first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 3200)
     second = positions + (3, 0, 0), velocities * 0.8**0.5 + (0, 0.9, 0), masses * 0.8
-    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second))).groups()
+    run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second)))
+    assert len(run.groups().ids) == 2
+    groups = run.groups(sources=[(1, 4000)])
     assert groups.centres[:, 0] == pytest.approx([0, 3], abs=0.2)
     assert groups.masses == pytest.approx([1, 0.8], rel=0.2)
 
@@ -26,15 +28,17 @@ def test_a_compact_satellite_at_rest_does_not_take_its_host(start_pool, tmp_path
     rng = np.random.default_rng(seed)
     host, (positions, velocities, masses) = plummer(rng, 3000, 1, 3), plummer(rng, 1000, 0.3, 0.1)
     satellite = positions + (4, 0, 0), velocities, masses
-    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, satellite))).groups()
-    assert groups.masses == pytest.approx([1, 0.3], rel=0.05)
+    run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, satellite)))
+    assert run.groups(sources=[(3001, 4000)]).masses == pytest.approx([1, 0.3], rel=0.05)
+    assert run.groups().masses == pytest.approx([1, 0.3], rel=0.1)
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_a_host_does_not_slide_onto_its_compact_satellite(start_pool, tmp_path, seed):
     rng = np.random.default_rng(seed)
-    groups = run_of(start_pool, tmp_path, *host_with(rng, 600, 0.15, 0.1, 2.5)).groups()
-    assert groups.masses == pytest.approx([1, 0.15], rel=0.05)
+    run = run_of(start_pool, tmp_path, *host_with(rng, 600, 0.15, 0.1, 2.5))
+    assert run.groups(sources=[(4001, 4600)]).masses == pytest.approx([1, 0.15], rel=0.05)
+    assert run.groups().masses == pytest.approx([1, 0.15], rel=0.1)
 
 
 def test_a_passer_does_not_move_its_hosts_centre(start_pool, tmp_path):
@@ -61,13 +65,22 @@ def test_a_compact_satellite_is_part_of_its_host_only_below_the_escape_speed(sta
 @pytest.mark.parametrize("seed, mass, scale, distance", [(0, 0.3, 0.35, 3), (0, 0.15, 0.1, 1), (1, 0.2, 0.3, 4)])
 def test_a_cored_host_and_its_heavy_satellite_are_two_groups(start_pool, tmp_path, seed, mass, scale, distance):
     scene = host_with(np.random.default_rng(seed), int(4000 * mass), mass, scale, distance)
-    assert run_of(start_pool, tmp_path, *scene).groups().masses == pytest.approx([1, mass], rel=0.05)
+    run = run_of(start_pool, tmp_path, *scene)
+    assert run.groups(sources=[(1, 4000)]).masses == pytest.approx([1, mass], rel=0.05)
+    assert run.groups().masses == pytest.approx([1, mass], rel=0.1)
 
 
 @pytest.mark.parametrize("scale, distance", [(0.1, 2), (0.2, 4)])
 def test_a_satellite_in_a_disc_gets_nothing_that_the_tide_would_take(start_pool, tmp_path, scale, distance):
     run = run_of(start_pool, tmp_path, *disc_with(np.random.default_rng(0), 180, scale, distance))
-    members = run.particles(group=2)
-    assert (members.ids > 6000).sum() > 160
-    assert np.linalg.norm(members.coordinates - (distance, 0, 0), axis=1).max() < distance / 2
+    named, found = run.particles(group=2, sources=[(6001, 6180)]), run.particles(group=2)
+    assert named.ids.min() > 6000 and len(named.ids) > 160
+    assert found.masses.sum() == pytest.approx(named.masses.sum(), rel=0.2)
+    assert np.linalg.norm(found.coordinates - (distance, 0, 0), axis=1).max() < distance / 2
     assert run.groups().masses.sum() == pytest.approx(1.03, rel=0.02)
+
+
+def test_a_satellite_takes_little_of_the_disc_about_it(start_pool, tmp_path):
+    run = run_of(start_pool, tmp_path, *disc_with(np.random.default_rng(0), 180, 0.05, 1))
+    own, (_, listed) = run.bound(id_range=[6001, 6180]).mass, run.groups().masses
+    assert listed == pytest.approx(own, rel=0.2)

@@ -76,3 +76,11 @@ def test_the_heavier_group_holds_the_debris_of_its_partner(start_pool):
         masses = step.groups(min_count=200).masses
         assert masses[0] == pytest.approx(step.bound(not_group=2).mass, rel=0.03)
         assert step.sums(group=[1, 2]).mass == pytest.approx(masses.sum()), "no particle is in both"
+
+
+def test_disturbed_haloes_are_in_groups_in_the_step_since(start_pool):
+    pool = start_pool("--ic", "encounter:n=4000,2.separation=60,2.mass_factor=1,2.pericentre=20,seed=3",
+                      "--substeps", 60, "--steps", 4, "--servers", 2, "--stay")
+    step = client.connect(pool.servers[0].url, pool.token, progress=False).wait(4)
+    listed, bound = step.groups(since=4).masses.sum(), step.bound(galaxy=1).mass + step.bound(galaxy=2).mass
+    assert listed > 0.9 * bound

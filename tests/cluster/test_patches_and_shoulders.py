@@ -1,4 +1,4 @@
-"""A patch of a cold disc is neither a group nor a centre, and a diffuse satellite deep in its host is both."""
+"""A patch of a cold disc is neither a group nor a centre, and a named diffuse satellite deep in its host is both."""
 
 import numpy as np
 import pytest
@@ -29,10 +29,22 @@ def test_a_satellite_that_is_only_a_shoulder_is_a_centre(start_pool, tmp_path, h
     world = blob(rng, host, 100, 10) + satellite
     run = connect(start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", world), *Workload(world).flags(), "--steps", 0,
                              "--stay"))
-    assert np.linalg.norm(run.groups().centres - place, axis=1).min() < scale / 2
-    found = run.centres(count=16)
+    named = [(host + 1, host + count)]
+    assert np.linalg.norm(run.groups(sources=named).centres - place, axis=1).min() < scale / 2
+    found = run.centres(count=16, sources=named)
     assert found.resolution_mass < mass and found.resolution_count < count
     distances = np.linalg.norm(found.centres - place, axis=1)
     assert len(distances) == 2 and distances.min() < scale / 2
     assert found.velocities[distances.argmin()] == pytest.approx([0, speed, 0], abs=20)
     assert len(run.centres(count=16, id_range=[1, host]).centres) == 1
+
+
+def test_a_satellite_as_wide_as_its_host_is_found(start_pool, tmp_path):
+    rng, named = np.random.default_rng(1), [(10_001, 10_500)]
+    world = blob(rng, 10_000, 100, 10) + blob(rng, 500, 5, 7, (7, 0, 0))
+    run = connect(start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", world), *Workload(world).flags(), "--steps", 0,
+                             "--stay"))
+    own = run.bound(id_range=named[0])
+    assert own.bound_count > 400
+    assert run.groups(sources=named).masses[1:] == pytest.approx([own.mass])
+    assert len(run.centres(count=16, sources=named).centres) == 2

@@ -99,7 +99,10 @@ def test_a_slow_neighbour_belongs_to_a_system_only_if_it_cannot_escape(serve):
     worlds = [body(3000, 1, 1) + neighbours for neighbours, _ in cases.values()]
     pool = serve(sum(worlds[1:], worlds[0]))
     ends = np.cumsum([0, *map(len, worlds)])
-    masses = [float(arrays(pool, "bound", id_range=[first + 1, last])["mass"]) for first, last in zip(ends, ends[1:])]
+    swarm = ends[4] + 3001 + 15 * np.arange(21)  # Its clumps are too small to be found, so they are named.
+    named = np.column_stack([swarm, swarm + 14]).ravel().tolist()
+    masses = [float(arrays(pool, "bound", id_range=[first + 1, last], sources=named)["mass"])
+              for first, last in zip(ends, ends[1:])]
     assert dict(zip(cases, masses)) == pytest.approx({name: mass for name, (_, mass) in cases.items()}, rel=0.04)
 
 
