@@ -12,6 +12,10 @@
 | The dialog of Link closed whether or not it had copied | | It stays open, says which, and has Close |
 | Follow switched itself off in silence, a phone's text was small and its picture jumped, and a queued branch was black | | A remark, a least size of 12 px, captions of a fixed height, and the parent's steps |
 
+**Our first guess was incomplete.** With the page mended, its tests passed, but on a real run of a million particles Follow still froze the picture for over 20 s. `centres` had put the token so deep in debt at [the meter](../metering-requests.md) that
+its next requests waited 10 s and got a 429. That is why other viewers froze too, if they had the same token. Searches for systems are now paid from a second bucket, which shares the account's income and holds up only other searches.
+A whole second account would have been simpler, but would have doubled a token's CPU time and its turns.
+
 A picture still waits up to a second for a new look-up. Without that, a followed galaxy would jump at every step.
 
 **The test.** `tests/page/test_slow_runs_and_dead_servers.py`.

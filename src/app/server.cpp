@@ -57,6 +57,13 @@ Credentials open_credentials(const ServerConfig& config) {
   return {config.credentials_dir, config.invitation, config.name, config.hosts(), config.certificate_lifetime};
 }
 
+bool searches_for_systems(const HttpRequest& request) {
+  const auto is_asked = [&](const char* query) { return request.path.ends_with(query); };
+  const auto is_given = [&](const char* name) { return request.parameters.contains(name); };
+  return std::ranges::any_of(std::array{"/centres", "/bound", "/groups"}, is_asked) ||
+         std::ranges::any_of(std::array{"group", "debris", "not_group"}, is_given);
+}
+
 uint64_t usable_memory_bytes(const ServerConfig& config) {
   return config.memory_bytes > 0 ? config.memory_bytes : memory_bytes_for_this_process();
 }
@@ -311,6 +318,7 @@ class Server {
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
     http.metered_cores = config_.threads * query_config().cpu_share;
     http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};
+    http.is_search = searches_for_systems;
     http.unchanging_routes = {"/v1/snapshots/{layout}/{name}", "/v1/runs/{run}/snapshots/{layout}/{name}"};
     return http;
   }

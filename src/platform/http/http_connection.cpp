@@ -144,6 +144,7 @@ struct HttpConnection::Exchange {
   // Handlers and streams share this one, so that a request counts for as long as any of its work goes on.
   CallerLimits::Reservation request_reservation;
   std::optional<std::string> account;           // Is set once the request has been admitted. See `payer`.
+  Expense expense = Expense::ordinary;          // Of its handler's work.
   std::shared_ptr<MeteredRequest> budget;       // Null until the request has its turn.
   CallerLimits::Reservation bytes_reservation;  // First for the request's body, and then for the answer's.
   size_t body_bytes_at_deadline = 0;            // How much of the body had come when the deadline was last set.
@@ -399,6 +400,7 @@ void HttpConnection::admit() {
   if (exchange.parser.content_length().value_or(0) > exchange.route->max_body_bytes) {
     throw HttpError(413, "the body may have at most {} bytes", exchange.route->max_body_bytes);
   }
+  if (services_.config.is_search && services_.config.is_search(exchange.request)) exchange.expense = Expense::search;
   exchange.account =
       account_of(exchange.sender.caller, services_.config.status_routes.contains(exchange.route->pattern));
 }
@@ -447,15 +449,17 @@ void HttpConnection::authenticate(Role needed) {
 void HttpConnection::wait_for_turn() {
   stage_ = Stage::waiting_for_turn;
   const auto start = [&services = services_, weak = weak_from_this(), caller = exchange_->sender.caller,
-                      account = payer()] {
-    auto budget = std::make_shared<MeteredRequest>(services.meter, services.inbox, services.limits, caller, account);
+                      account = payer(), expense = exchange_->expense] {
+    auto budget =
+        std::make_shared<MeteredRequest>(services.meter, services.inbox, services.limits, caller, account, expense);
     if (const auto self = weak.lock()) self->proceed([&] { self->take_turn(std::move(budget)); });
   };
   if (payer().empty()) return start();
   const auto refuse = [weak = weak_from_this()](double debt_seconds) {
     if (const auto self = weak.lock()) self->proceed([&] { self->refuse_turn(debt_seconds); });
   };
-  services_.meter.enqueue(payer(), {.needs_turn = true, .start = start, .refuse = refuse});
+  services_.meter.enqueue(payer(),
+                          {.needs_turn = true, .start = start, .refuse = refuse, .expense = exchange_->expense});
 }
 
 void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
@@ -543,7 +547,7 @@ Responder HttpConnection::make_responder() {
 
 BlockingJobs& HttpConnection::jobs_of_caller() {
   const bool has_priority =
-      exchange_->sender.caller.role >= Role::researcher && services_.meter.is_lightly_used(payer());
+      exchange_->sender.caller.role >= Role::researcher && services_.meter.is_lightly_used(payer(), exchange_->expense);
   return has_priority ? services_.ordinary_jobs : services_.low_priority_jobs;
 }
 

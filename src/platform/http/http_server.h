@@ -65,6 +65,8 @@ struct HttpServerConfig {
   // The patterns of the routes that show the pool's state. An operator's token has a second account for these, so that
   // they are answered while its other requests wait.
   std::set<std::string> status_routes;
+  // Whether a request searches for systems, so that its debt must not hold up the token's others (meter.h).
+  std::function<bool(const HttpRequest&)> is_search;
   // The patterns of the routes at which one URL always gives the same bytes. The others refuse a Range.
   std::set<std::string> unchanging_routes;
 };

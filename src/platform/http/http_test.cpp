@@ -177,7 +177,8 @@ class Http : public testing::Test {
                                  .requests_of_researchers = 12,
                                  .bytes_of_caller = 2 * kLargeBytes,
                                  .bytes_of_researchers = 4 * kLargeBytes},
-                      .run_is_computing = [this] { return is_computing_.load(); }},
+                      .run_is_computing = [this] { return is_computing_.load(); },
+                      .is_search = [](const HttpRequest& request) { return request.parameters.contains("search"); }},
                      routes()};
 };
 
@@ -376,6 +377,13 @@ TEST_F(Http, OnlyLightlyUsedTokensHaveOrdinaryPriority) {
     client(token).get("/v1/costly");
     EXPECT_EQ(client(token).get("/v1/niceness").body, "19");
   }
+}
+
+TEST_F(Http, ASearchLeavesTheSavingsForOtherRequests) {
+  is_computing_ = true;
+  client().get("/v1/costly?search=1");
+  EXPECT_EQ(client().get("/v1/niceness").body, tell_niceness({}).body);
+  EXPECT_EQ(client().get("/v1/niceness?search=1").body, "19");
 }
 
 TEST_F(Http, LimitsTheUnsentBytesOfEachTokenAndKeepsRoomForOperators) {

@@ -21,11 +21,11 @@ void ClientMeter::end_turn(const std::string& name, Time now) {
   start_waiters(account);
 }
 
-void ClientMeter::charge(const std::string& name, double cpu_seconds, Time now) {
+void ClientMeter::charge(const std::string& name, double cpu_seconds, Time now, Expense expense) {
   if (is_run_idle(now)) return;
   Account& account = open(name, now);
-  account.balance -= cpu_seconds;
-  if (account.balance < 0) debtors_ = std::max<size_t>(debtors_, 1);
+  (expense == Expense::search ? account.search_balance : account.balance) -= cpu_seconds;
+  if (account.least_balance() < 0) debtors_ = std::max<size_t>(debtors_, 1);
 }
 
 size_t ClientMeter::waiting(const std::string& name) const {
@@ -33,22 +33,25 @@ size_t ClientMeter::waiting(const std::string& name) const {
   return found == accounts_.end() ? 0 : found->second.queue.size();
 }
 
-bool ClientMeter::is_lightly_used(const std::string& name) const {
+bool ClientMeter::is_lightly_used(const std::string& name, Expense expense) const {
   const auto found = accounts_.find(name);
-  return found == accounts_.end() || found->second.balance >= kBurstSeconds / 2;
+  return found == accounts_.end() || found->second.balance_for(expense) >= kBurstSeconds / 2;
 }
 
 void ClientMeter::tick(Time now) {
   for (auto& [name, account] : accounts_) {
     refill(account, now);
-    if (is_run_idle(now)) account.balance = std::max(account.balance, 0.0);
+    if (is_run_idle(now)) {
+      account.balance = std::max(account.balance, 0.0);
+      account.search_balance = std::max(account.search_balance, 0.0);
+    }
     start_waiters(account);
     refuse_late_waiters(account, now);
   }
   std::erase_if(accounts_, [](const auto& entry) {
-    return entry.second.balance >= kBurstSeconds && entry.second.turns == 0 && entry.second.queue.empty();
+    return entry.second.least_balance() >= kBurstSeconds && entry.second.turns == 0 && entry.second.queue.empty();
   });
-  debtors_ = std::ranges::count_if(accounts_, [](const auto& entry) { return entry.second.balance < 0; });
+  debtors_ = std::ranges::count_if(accounts_, [](const auto& entry) { return entry.second.least_balance() < 0; });
   has_waiters_ = std::ranges::any_of(accounts_, [](const auto& entry) { return !entry.second.queue.empty(); });
 }
 
@@ -60,7 +63,7 @@ double ClientMeter::rate() const {
 
 ClientMeter::Account& ClientMeter::open(const std::string& name, Time now) {
   const auto [entry, is_new] = accounts_.try_emplace(name);
-  if (is_new) entry->second = {.balance = kBurstSeconds, .refilled = now};
+  if (is_new) entry->second = {.balance = kBurstSeconds, .search_balance = kBurstSeconds, .refilled = now};
   refill(entry->second, now);
   return entry->second;
 }
@@ -68,13 +71,19 @@ ClientMeter::Account& ClientMeter::open(const std::string& name, Time now) {
 void ClientMeter::refill(Account& account, Time now) const {
   if (now <= account.refilled) return;
   const std::chrono::duration<double> elapsed = now - account.refilled;
-  account.balance = std::min(account.balance + rate() * elapsed.count(), kBurstSeconds);
+  // Each bucket gets half, and what does not fit into the other.
+  const double income = rate() * elapsed.count();
+  const double room = kBurstSeconds - account.balance, search_room = kBurstSeconds - account.search_balance;
+  account.balance = std::min(account.balance + std::max(income / 2, income - search_room), kBurstSeconds);
+  account.search_balance = std::min(account.search_balance + std::max(income / 2, income - room), kBurstSeconds);
   account.refilled = now;
 }
 
 // A waiter may use the meter when it starts, so the queue is searched afresh each time.
 void ClientMeter::start_waiters(Account& account) {
-  const auto may_start = [&](const auto& entry) { return !entry.second.needs_turn || account.turns < kMaxTurns; };
+  const auto may_start = [&](const auto& entry) {
+    return account.balance_for(entry.second.expense) >= 0 && (!entry.second.needs_turn || account.turns < kMaxTurns);
+  };
   while (account.balance >= 0) {
     const auto next = std::ranges::find_if(account.queue, may_start);
     if (next == account.queue.end()) return;
@@ -92,7 +101,7 @@ void ClientMeter::refuse_late_waiters(Account& account, Time now) {
     if (late == account.queue.end()) return;
     const Waiter waiter = std::move(late->second);
     account.queue.erase(late);
-    waiter.refuse(std::max(-account.balance, 0.0) / rate());
+    waiter.refuse(std::max(-account.balance_for(waiter.expense), 0.0) / rate());
   }
 }
 

@@ -5,9 +5,13 @@
 // done for an account in debt waits in that account's queue, where it takes no thread and no CPU time. Only a few of an
 // account's requests are worked on at once, which bounds both the debt and the memory that they take.
 //
+// One search for systems can cost what an account earns in a minute. So searches are paid from a second bucket, whose
+// debt holds up only other searches. The two buckets share the account's income.
+//
 // Used on the server's thread. The caller passes the time in, and calls `tick` while `needs_ticks` says so.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <list>
@@ -16,6 +20,8 @@
 #include <string>
 
 namespace driftwell {
+
+enum class Expense { ordinary, search };
 
 class ClientMeter {
  public:
@@ -27,6 +33,7 @@ class ClientMeter {
     std::function<void()> start;
     // If set, it is called in place of `start` after a long wait, with the seconds that the debt will last.
     std::function<void(double)> refuse;
+    Expense expense = Expense::ordinary;
   };
 
   // The accounts that are in debt together earn `cores` CPU seconds a second, and none earns more than half of that.
@@ -36,10 +43,10 @@ class ClientMeter {
   void enqueue(const std::string& name, Waiter waiter, Time now);
   void end_turn(const std::string& name, Time now);
   // Has no effect unless the run has been computing lately.
-  void charge(const std::string& name, double cpu_seconds, Time now);
+  void charge(const std::string& name, double cpu_seconds, Time now, Expense expense = Expense::ordinary);
   size_t waiting(const std::string& name) const;
   // Whether the account has at least half of what it can save up, which no flood leaves it.
-  bool is_lightly_used(const std::string& name) const;
+  bool is_lightly_used(const std::string& name, Expense expense = Expense::ordinary) const;
 
   // Once the run has not been computing for a while, nothing can be taken from it, so all debts are dropped.
   void notice_computing(Time now) { last_computing_ = now; }
@@ -48,7 +55,14 @@ class ClientMeter {
 
  private:
   struct Account {
+    // A search has ordinary costs too, such as those of its bytes, so it needs both buckets.
+    double balance_for(Expense expense) const {
+      return expense == Expense::search ? std::min(balance, search_balance) : balance;
+    }
+    double least_balance() const { return balance_for(Expense::search); }
+
     double balance = 0;
+    double search_balance = 0;
     Time refilled;
     size_t turns = 0;
     std::list<std::pair<Time, Waiter>> queue;  // With the time of arrival, oldest first.

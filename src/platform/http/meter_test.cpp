@@ -88,6 +88,30 @@ TEST_F(MeterTest, OnlyAFewRequestsOfAnAccountStartAtOnce) {
   EXPECT_EQ(started["mallory"], kMaxTurns + 1);
 }
 
+TEST_F(MeterTest, TheDebtOfASearchHoldsUpOnlySearches) {
+  meter.charge("ada", kBurstSeconds + 0.2, now, Expense::search);
+  meter.enqueue("ada", {.start = [this] { ++started["search"]; }, .expense = Expense::search}, now);
+  ask("ada");
+  EXPECT_EQ(started["ada"], 1U);
+  run(3900ms);
+  EXPECT_EQ(started["search"], 0U);
+  run(200ms);
+  EXPECT_EQ(started["search"], 1U);
+}
+
+TEST_F(MeterTest, SearchesAndOtherRequestsShareOneIncome) {
+  const std::function<void()> search = [&] {
+    spent["searches"] += 0.03;
+    meter.charge("mallory", 0.03, now, Expense::search);
+    meter.enqueue("mallory", {.start = search, .expense = Expense::search}, now);
+  };
+  search();
+  flood("mallory", 0.03);
+  run(100s);
+  EXPECT_NEAR(spent["mallory"], kBurstSeconds + 2.5, 0.1);
+  EXPECT_NEAR(spent["searches"], kBurstSeconds + 2.5, 0.1);
+}
+
 TEST_F(MeterTest, ADebtEndsWithTheRunButNotWithAStep) {
   meter.charge("mallory", 100, now);
   ask("mallory");

@@ -14,9 +14,9 @@ void RunningMeter::enqueue(const std::string& account, ClientMeter::Waiter waite
 
 void RunningMeter::end_turn(const std::string& account) { meter_.end_turn(account, SteadyClock::now()); }
 
-void RunningMeter::charge(const std::string& account, double cpu_seconds) {
+void RunningMeter::charge(const std::string& account, double cpu_seconds, Expense expense) {
   if (account.empty() || cpu_seconds == 0) return;
-  meter_.charge(account, cpu_seconds, look_at_run());
+  meter_.charge(account, cpu_seconds, look_at_run(), expense);
   tick_later();
 }
 
@@ -53,12 +53,14 @@ double CpuStopwatch::lap() {
 }
 
 MeteredRequest::MeteredRequest(RunningMeter& meter, std::shared_ptr<HttpInbox> inbox,
-                               std::shared_ptr<CallerLimits> limits, Caller caller, std::string account)
+                               std::shared_ptr<CallerLimits> limits, Caller caller, std::string account,
+                               Expense expense)
     : meter_(meter),
       inbox_(std::move(inbox)),
       limits_(std::move(limits)),
       caller_(std::move(caller)),
       account_(std::move(account)),
+      expense_(expense),
       has_turn_(!account_.empty()) {}
 
 MeteredRequest::~MeteredRequest() { end_turn(); }
@@ -78,7 +80,9 @@ void MeteredRequest::end_turn() {
 
 void MeteredRequest::charge(double cpu_seconds) {
   if (account_.empty() || cpu_seconds == 0) return;
-  inbox_->post([&meter = meter_, account = account_, cpu_seconds] { meter.charge(account, cpu_seconds); });
+  inbox_->post([&meter = meter_, account = account_, cpu_seconds, expense = expense_] {
+    meter.charge(account, cpu_seconds, expense);
+  });
 }
 
 CallerLimits::Reservation MeteredRequest::count_answer(uint64_t bytes) {

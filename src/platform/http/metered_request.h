@@ -19,9 +19,11 @@ class RunningMeter {
   bool run_is_computing() const { return run_is_computing_ && run_is_computing_(); }
   void enqueue(const std::string& account, ClientMeter::Waiter waiter);
   void end_turn(const std::string& account);
-  void charge(const std::string& account, double cpu_seconds);
+  void charge(const std::string& account, double cpu_seconds, Expense expense = Expense::ordinary);
   size_t waiting(const std::string& account) const { return meter_.waiting(account); }
-  bool is_lightly_used(const std::string& account) const { return meter_.is_lightly_used(account); }
+  bool is_lightly_used(const std::string& account, Expense expense) const {
+    return meter_.is_lightly_used(account, expense);
+  }
   void tick();
   // Lets the server's thread run out of work.
   void stop();
@@ -55,7 +57,7 @@ class MeteredRequest final : public RequestBudget {
  public:
   // Takes over a turn of `account`. An empty name means that the caller is not metered.
   MeteredRequest(RunningMeter& meter, std::shared_ptr<HttpInbox> inbox, std::shared_ptr<CallerLimits> limits,
-                 Caller caller, std::string account);
+                 Caller caller, std::string account, Expense expense);
   ~MeteredRequest() override;
 
   void reserve_answer(uint64_t bytes, const Cancellation& cancellation) override;
@@ -73,6 +75,7 @@ class MeteredRequest final : public RequestBudget {
   const std::shared_ptr<CallerLimits> limits_;
   const Caller caller_;
   const std::string account_;
+  const Expense expense_;
   std::atomic<bool> has_turn_;
   std::mutex mutex_;
   CallerLimits::Reservation planned_answer_;
