@@ -10,6 +10,7 @@
 
 - A table with other columns is refused. We could have guessed which column holds the IDs, but row numbers are valid IDs too. IDs that are wrapped over several lines look like a table, so they are now refused unless they are in brackets.
 - That a number is whole does not show that it is exact: a spreadsheet saves 1099511627777 as 1.09951E+12. So the digits must reach the units, and the number must be below 2^53.
+- Our first reader took a spreadsheet's `#DIV/0!` for a comment, and dropped its row in silence. A trial of resaved lists found that, and such cells are refused.
 - A series now stores its list on one line. Those that older releases have stored keep their meaning.
 
 **What no reader can decide.** A table of a single row reads as a list. So does a title that is a number, such as the `0` that pandas gives an unnamed column. Text does not show that an ID was once a `float32`.

@@ -85,7 +85,8 @@ def test_points_as_they_are_saved(ask, step):
 @pytest.mark.parametrize("contents, cause", [
     ("0,1,2,3\n1,4,5,6\n2,7,8,9", "a line of 4 numbers"), ("1 2 3 0 0 0\n4 5 6 0 0 0", "a line of 6 numbers"),
     ("[[1,2],[3,4],[5,6]]", "a line of 2 numbers"), ("1,5;2,5;3,5", "'1,5'"), ("z,y,x\n1,2,3", "'z'"),
-    ("x\n1\n2\n3", "a line of 1 number;")])
+    ("x\n1\n2\n3", "a line of 1 number;"), ("#DIV/0!,2,3\n4,5,6", "spreadsheet"), ("1,2,3\n#N/A,5,6", "spreadsheet"),
+    ("x,y,z,mass\n1,2,3,4", "no other columns")])
 def test_doubtful_points_are_refused_with_the_cause(ask, contents, cause):
     assert all(cause in message for message in ask("field", contents))
 

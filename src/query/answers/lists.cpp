@@ -60,6 +60,17 @@ void refuse_other_formats(std::string_view list) {
   if (list.find('\0') != std::string_view::npos) throw HttpError(400, "the list is binary or in UTF-16; {}", kAdvice);
 }
 
+// A spreadsheet's errors, such as #N/A and #DIV/0!, begin like a comment, but stand for a value.
+std::string_view without_comment(std::string_view line) {
+  const size_t mark = std::min(line.find('#'), line.size());
+  const std::string_view word = line.substr(mark, line.find_first_of(" \t,;\"", mark) - mark);
+  const bool is_in_capitals = std::ranges::none_of(word, [](char c) { return c >= 'a' && c <= 'z'; });
+  if (word == "#N/A" || word == "#NV" ||
+      (is_in_capitals && word.size() > 2 && (word.ends_with('!') || word.ends_with('?'))))
+    throw HttpError(400, "'{:.40}' is a spreadsheet's error, and no number", word);
+  return line.substr(0, mark);
+}
+
 std::string_view unquoted(std::string_view word) {
   const bool is_quoted = word.size() >= 2 && word.front() == word.back() && (word[0] == '"' || word[0] == '\'');
   return is_quoted ? word.substr(1, word.size() - 2) : word;
@@ -73,7 +84,7 @@ class ListReader {
   ListReader(const Columns& columns, Visit visit) : columns_(columns), visit_(std::move(visit)) {}
 
   void take_line(std::string_view line) {
-    line = line.substr(0, line.find('#'));
+    line = without_comment(line);
     line = line.substr(0, line.find_last_not_of(" \t") + 1);
     line.remove_prefix(std::min(line.find_first_not_of(" \t"), line.size()));
     // Where semicolons or tabs part the columns, 1,5 is one number with a decimal comma.
@@ -102,6 +113,9 @@ class ListReader {
     const bool may_be_title = rows_ == 0 && titles_ == length_ && length_ < columns_.count;
     if (may_be_title && columns_.is_title(length_, word)) {
       ++titles_;
+    } else if (rows_ == 0 && !parse_number<double>(word)) {
+      throw HttpError(400, "'{:.40}' is neither a number nor a known title; {}. Begin other text with #", word,
+                      columns_.advice);
     } else {
       visit_(word);
     }
