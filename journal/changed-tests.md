@@ -649,6 +649,8 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 ## Release 0.8
 
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
+- Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. Review pending.
+- Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. Review pending.
 - The tests of hedged walks went with them ("Remove the tests of hedged walks"): `test_hedged_walks.py`, the campaign `helpers`, `walk_gauge_test.cpp`, three cases of `step_runner_test.cpp` and the simulator's wrong helpers. The tests of the walk itself stay as `outside_walk_test.cpp`, and now walk every range both during and after its owner's pass. The simulator's fault that struck a helper strikes a backup that has just taken over a hot slice, and the faults beside a straggler wait until a step has waited for it, in place of a helper's walk. Review pending.
 - The simulator excuses an upload that the pool has ended for room ("Let the simulator judge uploads that end for room"). Before, any such refusal of a submission failed the seed, though P343 promises it. It is now excused once, and only if all uploads ended while disks were filled and no run had advanced beyond its steps in flight for the promised time since a leader began to wait. The operator must then succeed with a second upload. Review pending.
 - The tests of pools that mix 0.6 with this release became tests across the new wire version ("Test upgrades across the new wire version"). Review pending.
@@ -662,3 +664,4 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.
 - The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. Review pending.
 - The referee of copies forgets a first copy whose hold ended while it was on its way ("Forget a copy whose hold ended on its way"). In seed 1559 at 942c03a7, a copy of checkpoint 4 was ordered at 25.98 s, its hold ended at 26.57 s, and it arrived over a slow link at 28.99 s. A revocation held the step again at 59.82 s, so repair rightly sent it again. The referee already forgot copies whose hold ends after their arrival. It now does the same once for each copy, and only if the receiver has known a hold on just that step. Review pending.
+- The test of a galaxy in external potentials also demands that it starts at their centre ("Demand that a host starts at the centre of its potentials"). Without that, its case of an encounter passed with release 0.7. Review pending.
