@@ -351,7 +351,8 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {8, 0xfdf9f130d45e1af4U},
                                                            {9, 0x2c34655a480c5444U},
                                                            {10, 0xc81345dd2d3e1e72U},
-                                                           {11, 0x018c68c0d809e41bU}}));
+                                                           {11, 0x018c68c0d809e41bU},
+                                                           {12, 0x018c68c0d809e41cU}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {
