@@ -15,20 +15,21 @@ def pytest_addoption(parser):
     parser.addoption("--short", action="store_true", help="leave out the tests that tests/durations.txt lists")
     parser.addoption("--record-durations", type=Path, metavar="FILE", help="update the times of the long tests in FILE")
     parser.addoption("--cores", metavar="'0 1 ...'", help="confine each worker of xdist to a few of these cores")
+    parser.addoption("--share-all", action="store_true", help="let each worker use all of those cores")
 
 
 def pytest_configure(config):
     if (numbers := config.getoption("--cores")) and hasattr(config, "workerinput"):
         worker = int(config.workerinput["workerid"].removeprefix("gw"))
-        config.pluginmanager.register(cores.ConfinedWorker(worker, list(map(int, numbers.split()))))
+        cores.confine_worker(worker, list(map(int, numbers.split())), config.getoption("--share-all"))
     if (path := config.getoption("--record-durations")) and not hasattr(config, "workerinput"):
         config.pluginmanager.register(scheduling.DurationRecorder(path))
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
-    for item in filter(cores.needs_room, items):
-        item.add_marker("roomy")
+    for item in items:
+        cores.add_marks(item)
     if config.getoption("--short"):
         items[:] = [item for item in items if item.nodeid not in scheduling.DURATIONS]
     items[:] = scheduling.longest_first(items)

@@ -106,7 +106,7 @@ run_pytest() {
   DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest "$@"
 }
 
-# The tests that are marked `roomy` get cores that the others keep off, if the machine has enough to divide.
+# The tests that are marked `roomy` or `heavy` get cores that the others keep off, if the machine has enough to divide.
 read -ra cores < <(/usr/bin/python3 -c 'import os, sys; print(*sorted(os.sched_getaffinity(0))[:int(sys.argv[1])])' "$jobs")
 reserved=$((jobs >= 16 ? jobs * 3 / 8 : 0))
 
@@ -115,12 +115,16 @@ stage_system() {
   if [ $reserved = 0 ]; then
     run_pytest --numprocesses $(((jobs + 2) / 3)) "$@"
   else
-    run_pytest -m "not roomy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 5 / 3)) "$@"
+    run_pytest -m "not roomy and not heavy" --cores "${cores[*]:reserved}" --numprocesses $(((jobs - reserved) * 3 / 2)) "$@"
   fi
 }
 
 stage_roomy() {
-  [ $reserved = 0 ] || run_pytest -m roomy --cores "${cores[*]:0:reserved}" --numprocesses $((reserved * 5 / 6)) "$@"
+  [ $reserved != 0 ] || return 0
+  local status=0 own=(--cores "${cores[*]:0:reserved}")
+  run_pytest -m "roomy and not heavy" "${own[@]}" --numprocesses $((reserved * 5 / 6)) || status=1
+  run_pytest -m heavy "${own[@]}" --share-all --numprocesses $((reserved / 2)) || status=1
+  return $status
 }
 
 stage_system_short() {
