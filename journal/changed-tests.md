@@ -649,7 +649,7 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 ## Release 0.8
 
 - The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. Review pending.
-  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need only be two groups, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
+  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bug-overlapping-clumps-are-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
   - The three diffuse satellites and the swarm of clumps of 15 particles are tested only with `sources`. They are no longer promised without.
   - The four expected failures became ordinary tests with the same limits. The wide satellite is named, and must now have its own mass too.
   - The test of a branch's cached answers uses a model without galaxy numbers, since a galaxy's group no longer depends on `since`.

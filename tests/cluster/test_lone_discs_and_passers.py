@@ -17,7 +17,10 @@ def test_two_discs_that_spin_as_they_orbit_are_two_groups(start_pool, tmp_path):
     first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 3200)
     second = positions + (3, 0, 0), velocities * 0.8**0.5 + (0, 0.9, 0), masses * 0.8
     run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second)))
-    assert len(run.groups().ids) == 2
+    found = run.groups()
+    order = np.argsort(found.centres[:, 0])
+    assert found.centres[order, 0] == pytest.approx([0, 3], abs=0.25)
+    assert found.masses[order] == pytest.approx([1, 0.8], rel=0.35)
     groups = run.groups(sources=[(1, 4000)])
     assert groups.centres[:, 0] == pytest.approx([0, 3], abs=0.2)
     assert groups.masses == pytest.approx([1, 0.8], rel=0.2)

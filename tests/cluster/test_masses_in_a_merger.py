@@ -76,6 +76,7 @@ def test_the_heavier_group_holds_the_debris_of_its_partner(start_pool):
         masses = step.groups(min_count=200).masses
         assert masses[0] == pytest.approx(step.bound(not_group=2).mass, rel=0.03)
         assert step.sums(group=[1, 2]).mass == pytest.approx(masses.sum()), "no particle is in both"
+    assert run.at(16).groups().masses[0] == pytest.approx(run.at(15).groups().masses[0], rel=0.15)
 
 
 def test_disturbed_haloes_are_in_groups_in_the_step_since(start_pool):
