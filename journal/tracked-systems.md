@@ -27,7 +27,7 @@ The old models were spherical, and so took a cold disc for a thin medium. Now th
 | The point opposite the host as the control | Not built. Initial conditions often have a twin just there |
 
 This is worse than 0.7 in three ways, and naming the IDs mends each. A satellite that is no peak is not found. In a run of over 650,000 particles, a clump needs more than 100 particles, since no server looks at every particle any more.
-And masses deep in a host are up to 8% too high, or 27% for two discs that overlap, where 0.7 was tuned to 5% and 20%.
+And masses deep in a host are up to 9.2% too high, or 33% for two discs that overlap, where 0.7 was tuned to 5% and 20%.
 
 ## Masses
 
@@ -44,6 +44,9 @@ And masses deep in a host are up to 8% too high, or 27% for two discs that overl
 
 All the misses were remnants near their end, which have several self-bound sets. The last rule is close to the reference's own, so the agreement shows that both follow one definition, and not that such a remnant has one true mass.
 
+What a system loses first went to the deepest potential at its place. A tester (a model) showed that this is nearly always the main host's, so two merging satellites lacked 38% of their mass until their cores met.
+It now goes to the system with the strongest tide, if it is bound to that. That alone gave one satellite a passing stream, and 16% too much, so the two must also be closer than halfway to the main host.
+
 ## Who is bound to whom
 
 `bound` judges systems by the energy of their centres of mass in their true mutual potential. We had expected that to be enough. But in a parabolic encounter that began with overlapping haloes, the kinetic energy was 1.21 times the potential one, and still 1.02 times after the passage, although the two merge.
@@ -59,3 +62,19 @@ So the sphere grows while its mean agrees with those of all smaller ones. By our
 
 The old catalogue dealt its work out to other servers, since it read every particle. The new one reads samples, so the front server does it alone, one system after another. That removed a protocol, and the question whether another release computes the same.
 Its time grows with the number of clumps, and not with the number of particles.
+
+## Speed
+
+Each release served step 0 on four one-thread servers of one busy machine. These are medians of seven uncached requests, in seconds, asked of the releases in turn. `groups` was asked once.
+
+| Model | Query | 0.6 | 0.7 | Tracked |
+|---|---|---|---|---|
+| Two galaxies, 2 million particles | `centres` | 0.30 | 0.31 | 0.34 |
+| | `centres` with `count=4` | 0.25 | 2.52 | 0.32 |
+| | `groups` | 10.6 | 9.1 | 1.5 |
+| | `bound` | 0.35 | 0.86 | 2.7 |
+| 13 galaxies, a million particles | `centres` with `count=4` | 0.28 | 0.27 | 0.28 |
+| | `groups` | 5.8 | 7.6 | 2.9 |
+| | `bound` | 0.17 | 0.18 | 2.1 |
+
+`centres` now sums shells about each nucleus, which probably explains its last tenth or two. `bound` has become slower, since it always surveys the selection and unbinds each source.

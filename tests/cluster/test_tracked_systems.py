@@ -108,3 +108,15 @@ def test_bad_sources_are_refused(start_pool):
     with pytest.raises(client.BadRequest, match="sources is used here only with group"):
         run.sums(sources=[(1, 9)])
     assert run.groups(sources=[(1000, 2000)]).counts == run.groups().counts
+
+
+def test_a_satellite_keeps_what_it_strips_from_its_own_companion(start_pool, tmp_path):
+    rng, G = np.random.default_rng(3), Workload.G
+    pair = blob(rng, 1000, 0.05, 0.15, (100, 0, 0)) + blob(rng, 600, 0.03, 0.3, (100, 0, 1.2))
+    pair.velocity += (0, G**0.5, 0)
+    pair.velocity[1000:] += (0.2 * G**0.5, 0, 0)
+    world = pair + blob(rng, 500, 100, 3)
+    run = serve(start_pool, tmp_path, world, "--dt", 0.04 / G**0.5, "--substeps", 150, "--steps", 4, "--keep-every", 1)
+    for step in map(run.wait, range(1, 5)):
+        masses = step.groups(sources=[(1, 1000), (1001, 1600)]).masses
+        assert masses[1:].sum() == pytest.approx(step.bound(id_range=[1, 1600]).mass, rel=0.1)

@@ -60,12 +60,12 @@ void name_hosts(const StepReader& reader, std::vector<Group>& groups) {
 // One pass over the origins, from the lightest to the heaviest.
 class Tracker {
  public:
-  // `length` is the reference step's unit of length, in that of the present step.
-  Tracker(Sampler& now, Sampler& then, const Origins& origins, double length)
+  // `units` turns the reference step's numbers into those of the present step.
+  Tracker(Sampler& now, Sampler& then, const Origins& origins, const UnitChange& units)
       : now_(now),
         measurer_(now, then, origins.sources),
         origins_(origins.all),
-        length_(length),
+        units_(units),
         tracks_(origins_.size()) {
     locate_cores();
   }
@@ -90,7 +90,7 @@ class Tracker {
       if (heir) {
         group.reset();
       } else {
-        heir = host_of(index, group ? group->place.middle.position : track.core.middle.position);
+        heir = host_of(index, group ? group->place.middle : track.core.middle);
       }
       if (!heir) continue;
       if (group) track.satellites.push_back(&group->system);
@@ -127,29 +127,39 @@ class Tracker {
 
   std::optional<size_t> merger_of(size_t index, const Core& core) const {
     for (size_t other = origins_.size() - 1; other > index; --other) {
-      const bool has_a_core = tracks_[other].core.radius < length_ * origins_[other].half_mass_radius;
+      const bool has_a_core = tracks_[other].core.radius < units_.length * origins_[other].half_mass_radius;
       if (has_a_core && coincide(core, tracks_[other].core)) return other;
     }
     return std::nullopt;
   }
 
-  std::optional<size_t> host_of(size_t index, const Vector& place) const {
-    std::optional<size_t> host;
-    double deepest = 0;
+  std::optional<size_t> host_of(size_t index, const Phase& place) const {
+    std::optional<size_t> deepest, strongest;
+    double greatest_depth = 0, greatest_tide = 0;
+    bool is_bound = false;
     for (size_t other = index + 1; other < origins_.size(); ++other) {
       const Origin& origin = origins_[other];
       if (origin.bound_mass == 0) continue;
-      const double depth =
-          origin.bound_mass / (distance(place, tracks_[other].middle.position) + length_ * origin.half_mass_radius);
-      if (depth > deepest) std::tie(deepest, host) = std::pair(depth, other);
+      const Phase& middle = tracks_[other].middle;
+      const double apart = distance(place.position, middle.position) + units_.length * origin.half_mass_radius;
+      const double depth = now_.physics().G * units_.mass * origin.bound_mass / apart, tide = depth / (apart * apart);
+      if (depth > greatest_depth) std::tie(greatest_depth, deepest) = std::pair(depth, other);
+      if (tide <= greatest_tide) continue;
+      std::tie(greatest_tide, strongest) = std::pair(tide, other);
+      is_bound = squared_distance(place.velocity, middle.velocity) < 2 * depth;
     }
-    return host;
+    if (!is_bound) return deepest;
+    // Nothing orbits a satellite from further away than halfway to that one's host.
+    const Vector& satellite = tracks_[*strongest].middle.position;
+    const bool is_near =
+        2 * distance(place.position, satellite) < distance(satellite, tracks_[*deepest].middle.position);
+    return is_near ? strongest : deepest;
   }
 
   Sampler& now_;
   Measurer measurer_;
   const std::vector<Origin>& origins_;
-  const double length_;
+  const UnitChange units_;
   std::vector<Track> tracks_;  // One for each origin.
 };
 
@@ -209,7 +219,8 @@ Catalogue make_first_catalogue(StepReader& reader, std::span<const IdRange> name
       std::make_shared<Origins>(Origins{reader.step(), find_sources(sampler, Labels(named, list_galaxies(sampler)))});
   spdlog::debug("A catalogue measures {} sources", origins->sources.all.size());
   std::map<size_t, Group> alone = find_origins(sampler, *origins);
-  std::vector<std::optional<Group>> groups = Tracker(sampler, sampler, *origins, 1).run(std::move(alone));
+  std::vector<std::optional<Group>> groups =
+      Tracker(sampler, sampler, *origins, UnitChange(reader.run(), reader.units())).run(std::move(alone));
 
   // Systems that have merged in this step may be apart in another, so they get numbers too.
   std::vector<size_t> ranked;
@@ -224,8 +235,8 @@ Catalogue make_first_catalogue(StepReader& reader, std::span<const IdRange> name
 
 Catalogue make_later_catalogue(StepReader& reader, StepReader& reference, std::shared_ptr<const Origins> origins) {
   Sampler now(reader, {}, kSampleOfAGroup), then(reference, {}, kSampleOfAGroup);
-  const double length = UnitChange(reference.run(), reader.units()).length;
-  std::vector<std::optional<Group>> groups = Tracker(now, then, *origins, length).run({});
+  const UnitChange units(reference.run(), reader.units());
+  std::vector<std::optional<Group>> groups = Tracker(now, then, *origins, units).run({});
   return catalogue_from(reader, std::move(origins), std::move(groups));
 }
 

@@ -3,7 +3,8 @@
 //  1. Each system has a source (sources.h), and a core of the particles that were most bound in the reference step.
 //  2. Those particles show where it is now.
 //  3. The sources are unbound one at a time, the lightest first. What one loses is offered to its host, which is the
-//     heavier system whose potential is deepest at its place. So nothing ever passes from a host to its satellite.
+//     heavier system with the strongest tide on it if it is bound to that, or else the one whose potential is deepest
+//     there. What that host leaves goes on to its own. So nothing ever passes from a host to its satellite.
 //  4. A system whose core coincides with a heavier one's has merged with it, and offers it all that it has.
 //
 // A catalogue depends on its own step and the reference step alone, and not on the servers or the slices.
