@@ -56,10 +56,10 @@ def test_snapshots_that_are_turned_off_and_on_again(start_pool):
 
 
 @pytest.mark.parametrize("changes_period", [False, True])
-def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(changes_period, start_pool):
-    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5, "--stay"))
+def test_a_deleted_parents_last_shared_snapshot_is_written_again(changes_period, start_pool):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 11, "--snapshot-every", 5, "--stay"))
     runs.wait_for("a")
-    runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 12, "--snapshot-every", 4)
+    runs.operate("submit", "--branch", 11, "--name", "b", "--steps", 12, "--snapshot-every", 4)
     runs.wait_for("b")
     wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshots")
     if changes_period:
@@ -75,7 +75,7 @@ def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(changes
 
 
 @pytest.mark.parametrize("grid_of_parent", [[], ["--new-grid"]], ids=["copied", "rounded"])
-def test_so_is_that_of_a_parent_that_began_at_the_parting_step(grid_of_parent, start_pool):
+def test_so_is_a_branchs_own_of_the_step_at_which_its_deleted_parent_began(grid_of_parent, start_pool):
     """The branch has a new grid, so it has no copy of the parent's step."""
     runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5, "--stay"))
     runs.wait_for("a")
@@ -83,7 +83,7 @@ def test_so_is_that_of_a_parent_that_began_at_the_parting_step(grid_of_parent, s
     runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 11, "--softening", 0.02, "--dt", dt,
                  *grid_of_parent)
     runs.wait_for("b")
-    runs.operate("submit", "--branch", 10, "--run", "b", "--name", "c", "--steps", 12, "--snapshot-every", 4,
+    runs.operate("submit", "--branch", 10, "--run", "b", "--name", "c", "--steps", 12, "--snapshot-every", 2,
                  "--new-grid", "--accuracy", 1e-4)
     runs.wait_for("c")
     wait_until(lambda: snapshots_of(runs, "c") == [0, 5, 10, 12], "the snapshots")

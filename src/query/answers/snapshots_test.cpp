@@ -7,8 +7,8 @@
 namespace driftwell {
 namespace {
 
-// The parent has committed step 10, and has yet to write its snapshot of that step. The branch begins there.
-bool is_pending_for_a_branch_with_period(const std::string& period) {
+// The parent has committed step 10, and has yet to write its snapshot of that step. The branch begins at `first_step`.
+bool is_pending_for_a_branch(uint64_t first_step, const std::string& period) {
   auto config = std::make_shared<pb::ClusterConfig>();
   pb::Run& parent = *config->add_runs();
   parent.set_id(1);
@@ -17,7 +17,7 @@ bool is_pending_for_a_branch_with_period(const std::string& period) {
   pb::Run& branch = *config->add_runs();
   branch.set_id(2);
   branch.set_parent(1);
-  branch.set_first_step(10);
+  branch.set_first_step(first_step);
   (*branch.mutable_labels())[kSnapshotEveryLabel] = period;
 
   PoolView view{.config = config, .selected = 2};
@@ -29,9 +29,11 @@ bool is_pending_for_a_branch_with_period(const std::string& period) {
   return snapshots_pending(view);
 }
 
-TEST(Snapshots, ABranchWaitsForItsParentsSnapshotOfThePartingStepIfItListsThat) {
-  EXPECT_TRUE(is_pending_for_a_branch_with_period("4"));
-  EXPECT_FALSE(is_pending_for_a_branch_with_period("5"));
+TEST(Snapshots, ABranchWaitsForItsParentsSnapshotOnlyIfItListsThat) {
+  for (const char* period : {"4", "5"}) {
+    EXPECT_TRUE(is_pending_for_a_branch(11, period));
+    EXPECT_FALSE(is_pending_for_a_branch(10, period));
+  }
 }
 
 }  // namespace
