@@ -143,8 +143,8 @@ void SeriesKeeper::call_keepers(const std::vector<SeriesOrder>& orders) {
   for (const ServerId server : silent) silent_since_.try_emplace(server, pool_.watch.now());
 }
 
-// Reads the next few files of the whole series that this server keeps. One that lacks rows stays open, which is how
-// `has_lost_a_copy` learns of it. `orders` rise by their IDs.
+// Reads the next few files of the whole series that this server keeps. One that lacks rows stays in memory, which is
+// how `has_lost_a_copy` learns of it. `orders` rise by their IDs.
 void SeriesKeeper::scrub(const std::vector<SeriesOrder>& orders, ServerId self) {
   const uint64_t most = std::max<uint64_t>(kLeastScrubbedAtOnce, stored_bytes_ / (kScrubRound / kTidyEvery));
   uint64_t bytes = 0;
@@ -156,15 +156,15 @@ void SeriesKeeper::scrub(const std::vector<SeriesOrder>& orders, ServerId self) 
     bytes += std::max(order.state.bytes(), kBytesToOpenAFile);
     scrubbed_ = id;
     std::unique_lock lock(mutex_);
-    const bool was_open = copies_.contains(id);
+    const bool was_known = copies_.contains(id);
     lock.unlock();
     try {
       std::shared_ptr<RowFile> rows = rows_of(order);
-      if (was_open) rows->reload();
+      if (was_known) rows->reload();
       if (!rows->is_whole()) spdlog::warn("{} is damaged, so its rows are fetched again", path_of(id).string());
-      if (was_open || !rows->is_whole()) continue;
+      if (was_known || !rows->is_whole()) continue;
       lock.lock();
-      if (rows.use_count() == 2) copies_.erase(id);
+      if (copies_[id].rows.use_count() == 2) copies_.erase(id);
     } catch (const DiskError& error) {
       spdlog::warn("{} cannot be read: {}", path_of(id).string(), error.what());
       reopen(order.state);
@@ -389,18 +389,22 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
   std::unique_lock lock(mutex_);
   copies_[id].used = pool_.watch.now();
   std::shared_ptr<RowFile> rows = copies_[id].rows;
-  if (rows && rows->salt() == revocations && rows->series() == series) return rows;
   lock.unlock();
+  if (rows && rows->salt() == revocations && rows->series() == series) return RowFile::open(rows);
   std::error_code ignored;
   if (rows) {
     rows->give_up_path();
     fs::remove(path_of(id), ignored);
+    const std::lock_guard forgetting(mutex_);
+    copies_[id].rows = nullptr;
   }
   rows = std::make_shared<RowFile>(
       path_of(id), order.definition->rows(), revocations,
       RowFile::Subject{.series = series, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
   lock.lock();
-  return copies_[id].rows = rows;
+  copies_[id].rows = rows;
+  lock.unlock();
+  return RowFile::open(rows);
 }
 
 void SeriesKeeper::store(SeriesId id, RowFile& rows, uint32_t row, ByteView contents) try {
@@ -429,7 +433,7 @@ void SeriesKeeper::note_waiting(SeriesId id, std::string why) {
   copies_[id].waiting = std::move(why);
 }
 
-// Removes the rows of deleted series and the spare copies of whole ones, and closes the files that nobody uses.
+// Removes the rows of deleted series and the spare copies of whole ones, and forgets those that nobody uses.
 void SeriesKeeper::tidy(ServerId self, Duration spare_copy_lasts) {
   const Instant now = pool_.watch.now();
   const std::lock_guard opening(opening_);

@@ -18,6 +18,28 @@ RowFile::RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt, Subje
   reload();
 }
 
+std::shared_ptr<RowFile> RowFile::open(const std::shared_ptr<RowFile>& rows) {
+  const std::lock_guard lock(rows->mutex_);
+  if (!rows->file_) rows->reopen();
+  ++rows->handles_;
+  return {rows.get(), [rows](RowFile*) { rows->drop_handle(); }};
+}
+
+// Any other change shows when a row is read.
+void RowFile::reopen() {
+  DW_CHECK(owns_path_);
+  std::error_code missing;
+  if (has_flaw_ || std::filesystem::file_size(path_, missing) != bytes_when_closed_) return load();
+  file_ = std::make_unique<OpenFile>(path_, OpenFile::Access::append);
+}
+
+void RowFile::drop_handle() {
+  const std::lock_guard lock(mutex_);
+  if (--handles_ > 0) return;
+  bytes_when_closed_ = file_->size();
+  file_ = nullptr;
+}
+
 void RowFile::reload() {
   const std::lock_guard lock(mutex_);
   load();

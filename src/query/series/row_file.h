@@ -29,6 +29,10 @@ class RowFile {
   // they were written with.
   RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt, Subject subject = {0, false});
 
+  // A server can have thousands of series, so the file is open only while one of these handles lasts. Once the last has
+  // gone, nobody may read or add rows, or ask for `bytes`, without a new one.
+  static std::shared_ptr<RowFile> open(const std::shared_ptr<RowFile>& rows);
+
   // Reads whatever file has the path now, as the constructor does.
   void reload();
   // From now on the path may belong to other rows. Whoever still uses these keeps the file that is open.
@@ -57,6 +61,8 @@ class RowFile {
   uint64_t unnamed_checksum(uint32_t row, ByteView contents) const { return checksum(contents) + salt_ + row; }
   std::optional<std::pair<uint32_t, Bytes>> record_at(uint64_t offset) const;
   void load();
+  void reopen();
+  void drop_handle();
   void cut_off_at(uint64_t size);
   void sync_if_whole();
 
@@ -65,7 +71,9 @@ class RowFile {
   const uint64_t salt_;
   const Subject subject_;
   mutable std::mutex mutex_;
-  std::unique_ptr<OpenFile> file_;
+  std::unique_ptr<OpenFile> file_;  // Null while it is closed.
+  size_t handles_ = 0;
+  uint64_t bytes_when_closed_ = 0;
   std::map<uint32_t, uint64_t> offsets_;
   bool has_flaw_ = false;
   std::atomic<bool> owns_path_ = true;

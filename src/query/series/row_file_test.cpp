@@ -66,6 +66,18 @@ TEST_F(RowFileTest, BecomesWholeOnDiskAfterAnyDamageWhileItIsOpen) {
   }
 }
 
+TEST_F(RowFileTest, NoticesWhatHappensToItsFileWhileThatIsClosed) {
+  const auto rows = std::make_shared<RowFile>(path, 10, 7);
+  RowFile::open(rows)->add(0, "new");
+  EXPECT_EQ(RowFile::open(rows)->read(0), "new");
+  std::filesystem::resize_file(path, 174);
+  EXPECT_EQ(count_rows(RowFile::open(rows)->held()), 1U);
+  std::filesystem::remove(path);
+  RowFile::open(rows)->add(1, "anew");
+  EXPECT_EQ(count_rows(rows->held()), 1U);
+  EXPECT_EQ(RowFile(path, 10, 7).read(1), "anew");
+}
+
 TEST_F(RowFileTest, LeavesItsSuccessorsFileAlone) {
   RowFile old(path, 10, 7);
   old.give_up_path();
