@@ -116,6 +116,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Every step's digest](every-digest.md): 24 bytes a step on each server, beside a history that is thinned out.
 - [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
 - [Deleting and replacing runs](deleting-and-replacing-runs.md): a branch keeps its past, a replacement waits for a computed step, and revocations outlast an upgrade.
+- [Owed snapshots](owed-snapshots.md): one rule, and a new listing, before a run is deleted or replaced.
+- [IDs that never recur](ids-that-never-recur.md): an ID follows from the pool's count of runs, and the last 256 are listed.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
 
 ## The network and failure detection
@@ -243,7 +245,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
-- [A branch on a new grid lists its parent's file as the snapshot of its first step (open)](bug-branch-lists-a-snapshot-of-another-grid.md)
 - [A submitter who brings back a replaced run raises an alert for the whole pool (open)](bug-submitters-recovered-run-raises-an-alert.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)

@@ -117,7 +117,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One faulty server got sound ones barred](sound-servers-are-barred.md)
 - [Steps that a faulty machine had computed as a guest escaped the doubt](steps-of-a-former-guest-escaped-doubt.md)
 - [A submitter reused a deleted run's ID, and destroyed its snapshots](submitter-reused-a-deleted-runs-id.md)
-- [A repeated seed gave a submitter's new run the answers of its deleted one](repeated-seed-reused-an-id.md)
+- [A repeated seed gave a submitter's new run the answers of its deleted one](repeated-seed-reused-an-id.md) (replaced: [IDs follow from the count of runs](../ids-that-never-recur.md))
+- [A second revocation of the same member marked sound steps](second-revocation-marked-sound-steps.md)
 - [A submitter took over the name of the operator's run](submitter-took-over-a-name.md)
 - [A submitter's recent steps filled the disks, and the main run waited](submitters-log-filled-the-disks.md)
 - [Submitters' runs raised alerts](submitters-runs-raised-alerts.md)
@@ -318,8 +319,10 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [During an upgrade, servers of 0.6 were removed with the snapshots of deleted runs](old-servers-were-removed-with-deleted-runs-snapshots.md)
 - [Damage to a snapshot of an older version went unnoticed](old-snapshots-are-taken-on-trust.md)
 - [The overdue snapshots of a fast run never caught up](overdue-snapshots-never-caught-up.md)
-- [A branch's list of snapshots did not wait for that of the parting step](parting-snapshot-not-pending.md)
-- [A deleted parent's snapshot of the parting step was not looked after](parting-snapshot-was-forgotten.md)
+- [A branch's list of snapshots did not wait for that of the parting step](parting-snapshot-not-pending.md) (replaced: [a branch has its first step](branch-listed-its-parents-snapshot.md))
+- [A deleted parent's snapshot of the parting step was not looked after](parting-snapshot-was-forgotten.md) (replaced: [a branch has its first step](branch-listed-its-parents-snapshot.md))
+- [A branch listed its parent's file as the snapshot of its first step](branch-listed-its-parents-snapshot.md)
+- [`delete` dropped a deleted parent's backlog and unnoticed losses, and `revoke` called an archived snapshot lost](../owed-snapshots.md)
 - [Snapshots that were taken away are written again once their servers are removed](removal-forgets-archived-snapshots.md)
 - [The removal of a server that was down took the last sound copy of a snapshot](removal-took-the-last-sound-copy-of-a-snapshot.md)
 - [Repeating `run` after skipped snapshots gave status 0](repeated-run-hid-skipped-snapshots.md)
@@ -410,6 +413,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`groups` merged a cored host into its dense satellite](groups-merged-a-cored-host.md)
 - [The quantities `potential` and `energy` lost the wells of two black holes](two-holes-were-one-cloud.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
+- [One reader's series used up a server's open files](series-used-up-open-files.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)

@@ -78,6 +78,7 @@ pb::ClusterConfig part_for_submitters(const pb::ClusterConfig& whole) {
   *part.mutable_runs() = whole.runs();
   *part.mutable_deletions() = whole.deletions();
   *part.mutable_removals() = whole.removals();
+  part.set_runs_submitted(whole.runs_submitted());
   if (const auto note = whole.notes().find(kUnconfirmedNote); note != whole.notes().end())
     part.mutable_notes()->insert(*note);
   for (const pb::MemberEntry& member : whole.members()) {

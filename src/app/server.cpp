@@ -231,6 +231,7 @@ class Server {
     node.lacks_digests = [this] { return queries_.lacks_digests(); };
     node.end_of_digests = [this](RunId run) { return queries_.end_of_digests(run); };
     node.handover = [this](const Leaver& leaver) { return queries_.handover(leaver); };
+    node.list_snapshots = std::bind_front(&QueryService::list_snapshots, &queries_);
     node.on_member_keys = [this](const pb::MemberKeys& keys, const std::vector<ServerId>& senders) {
       peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()}, senders);
     };

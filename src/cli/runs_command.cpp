@@ -12,6 +12,7 @@
 #include "cli/pool_source.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "query/records.h"
 

@@ -220,6 +220,12 @@ Handover QueryService::handover(const Leaver& leaver) const {
   return parts_->snapshots.handover(leaver) & parts_->digests.handover(leaver) & series;
 }
 
+void QueryService::list_snapshots(RunId run, std::function<void(ListedSnapshots)> done) {
+  parts_->snapshots.list_for_deletion(run, [&clock = parts_->clock, done = std::move(done)](ListedSnapshots listed) {
+    clock.after({}, [done, listed] { done(listed); });
+  });
+}
+
 void QueryService::stop() { parts_->watch.stop(); }
 
 std::vector<Route> QueryService::routes() {

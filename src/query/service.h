@@ -12,6 +12,7 @@
 
 #include "cluster/catalog/view.h"
 #include "cluster/consensus/handover.h"
+#include "cluster/consensus/listed_snapshots.h"
 #include "env/disk_quota.h"
 #include "env/http.h"
 #include "env/threads.h"
@@ -76,6 +77,8 @@ class QueryService {
   Step end_of_digests(RunId run) const;
   // For NodeOptions::handover.
   Handover handover(const Leaver& leaver) const;
+  // For NodeOptions::list_snapshots.
+  void list_snapshots(RunId run, std::function<void(ListedSnapshots)> done);
 
   // Makes every handler return soon, so that the HTTP server can stop.
   void stop();

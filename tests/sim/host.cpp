@@ -193,6 +193,7 @@ NodeOptions Host::config() {
     config.lacks_digests = [this] { return process_->service->lacks_digests(); };
     config.end_of_digests = [this](RunId run) { return process_->service->end_of_digests(run); };
     config.handover = [this](const Leaver& leaver) { return process_->service->handover(leaver); };
+    config.list_snapshots = [this](RunId run, auto done) { process_->service->list_snapshots(run, std::move(done)); };
   }
   config.seen_config = notes.seen_config;
   config.on_event = [this, &timeline](const char* event) {

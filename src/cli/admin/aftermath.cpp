@@ -197,7 +197,7 @@ Findings mend_histories(const RemotePool& pool, const std::vector<Member>& membe
 
 void check_snapshots(RemotePool& pool, const pb::Run& run, Findings& findings) {
   const Json listing = Json::parse(pool.request("GET", run_path(run_id_text(run.id())) + "/snapshots").body);
-  auto steps = listing.at("missing_steps").get<std::vector<uint64_t>>();
+  auto steps = listing.value("lost_steps", listing.at("missing_steps")).get<std::vector<uint64_t>>();
   if (steps.empty()) return;
   const char* const more = steps.size() > kStepsNamed ? " and more" : "";
   steps.resize(std::min(steps.size(), kStepsNamed));

@@ -94,6 +94,7 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
     submit.set_replace(true);
     submit.set_is_reversible(true);
     pb::Run& branch = *submit.mutable_run() = branch_in_place(run, {}, branch_settings(run, step)).value();
+    pool.choose_id(branch);
     *branch.mutable_physics() = run.physics();
     branch.set_name(run.name());
     (*branch.mutable_labels())[kMendsLabel] = run_id_text(run.id());

@@ -13,7 +13,6 @@
 #include "cli/local/run_folder.h"
 #include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/catalog/spent_seeds.h"
 #include "cluster/retention/storage_params.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -297,13 +296,14 @@ void RemotePool::order_after_earlier_orders(pb::Command& command) {
 }
 
 void RemotePool::choose_id(pb::Run& run) {
-  seed_of_id_ = dated_seed(std::time(nullptr), static_cast<uint32_t>(run.id()));
-  if (!submitter().empty()) run.set_id(id_from_seed(submitter(), seed_of_id_));
+  origin_of_id_.set_id(run.id());
+  origin_of_id_.set_number(config_about(0).runs_submitted() + 1);
+  run.set_id(id_from_seed(key().name(), origin_of_id_.id(), origin_of_id_.number()));
 }
 
 std::string RemotePool::command(pb::Command command, OrderStamp stamp) {
   order_after_earlier_orders(command);
-  if (command.has_submit() && !submitter().empty()) command.mutable_expected_settings()->set_id(seed_of_id_);
+  if (command.has_submit()) *command.mutable_expected_settings() = origin_of_id_;
   constexpr int kAttempts = 10;  // Others may be deleting runs all the while.
   for (int attempt = 1;; ++attempt, stamp = OrderStamp::fresh()) {
     // It was read only now which orders this one must follow.

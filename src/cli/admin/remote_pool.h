@@ -110,8 +110,8 @@ class RemotePool {
   std::optional<PoolFolder> folder_;
   std::shared_ptr<HostCertifier> certifier_;  // Set if `folder_` is.
   std::optional<pb::OperatorKey> key_;
-  std::string token_;        // Empty if there is a key.
-  uint64_t seed_of_id_ = 0;  // Of the last run that `choose_id` has seen.
+  std::string token_;     // Empty if there is a key.
+  pb::Run origin_of_id_;  // The seed and the least number of the last run that `choose_id` has seen.
   RunId expected_run_ = 0;
   std::chrono::steady_clock::time_point announced_;
 };

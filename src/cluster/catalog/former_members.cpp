@@ -6,7 +6,6 @@
 #include <charconv>
 
 #include "cluster/catalog/runs.h"
-#include "cluster/consensus/revocations.h"
 
 namespace driftwell {
 namespace {
@@ -14,10 +13,10 @@ namespace {
 // Guests are too many to remember. The key of this empty note ends in the name of a lab that has had some.
 constexpr const char* kGuestsNote = "guests/";
 
-bool has_note_that_begins(const pb::ClusterConfig& config, const std::string& prefix) {
-  const auto begins_so = [&](const auto& note) { return note.first.starts_with(prefix); };
-  return std::any_of(config.notes().begin(), config.notes().end(), begins_so);
-}
+// The value of a dropped member's note, once its steps have been marked.
+constexpr const char* kAccountedFor = "marked";
+
+bool is_of_a_dropped_member(const std::string& key) { return key.starts_with(dropped_member_note("")); }
 
 std::string line_of_step_0(RunId run) { return fmt::format("made {}\n", run); }
 
@@ -67,22 +66,33 @@ bool may_have_been_guest(const pb::ClusterConfig& config, const pb::Server& serv
 }
 
 bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
-  return record.other_members_size() > 0 && has_note_that_begins(config, dropped_member_note(""));
+  const auto is_unaccounted = [](const auto& note) {
+    return is_of_a_dropped_member(note.first) && note.second != kAccountedFor;
+  };
+  return record.other_members_size() > 0 && std::any_of(config.notes().begin(), config.notes().end(), is_unaccounted);
 }
 
-bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
+bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record,
+                          const AccessRecords& earlier) {
   const bool is_lab = record.kind() == pb::AccessRecord::LAB;
+  const auto was_revoked = [&](pb::AccessRecord::Kind kind, const std::string& name) {
+    return earlier.contains({kind, name}) && earlier.at({kind, name}).revoked();
+  };
   const auto is_enrolled = [&](const pb::MemberEntry& member) {
     return (is_lab ? member.server().lab() : member.server().name()) == record.name();
   };
   const auto was_removed = [&](const auto& removal) {
-    if (!is_lab) return removal.first == record.name();
     const auto former = find_former_member(config, removal.first);
-    return !former || former->had_other_labs() || former->lab() == record.name();
+    const bool is_lab_known = former && !former->had_other_labs();
+    if (was_revoked(pb::AccessRecord::SERVER, removal.first)) return false;
+    if (is_lab_known && was_revoked(pb::AccessRecord::LAB, former->lab())) return false;
+    return is_lab ? !is_lab_known || former->lab() == record.name() : removal.first == record.name();
   };
-  const bool had_guests =
-      is_lab ? config.notes().contains(kGuestsNote + record.name()) : has_note_that_begins(config, kGuestsNote);
-  return had_guests || may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
+  const auto may_have_had_it_as_guest = [&](const std::string& lab) {
+    return (!is_lab || lab == record.name()) && !was_revoked(pb::AccessRecord::LAB, lab);
+  };
+  return std::ranges::any_of(labs_with_former_guests(config), may_have_had_it_as_guest) ||
+         may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
          std::any_of(config.removals().begin(), config.removals().end(), was_removed);
 }
 
@@ -91,6 +101,9 @@ void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, 
   for (const auto& [run, step] : newest_step_by_run) note += fmt::format("{} {}\n", run, step);
   // Release 0.6 wrote a 0 for a run that had no step at all, and reads no further than the lines above.
   for (const auto& [run, step] : newest_step_by_run) note += step == 0 ? line_of_step_0(run) : "";
+  for (auto& other : *config.mutable_notes()) {
+    if (is_of_a_dropped_member(other.first)) other.second = kAccountedFor;
+  }
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_findings()) continue;
     run.mutable_findings()->clear_confirmed_until();

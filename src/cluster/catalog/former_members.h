@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/consensus/revocations.h"
 #include "proto/pool.pb.h"
 #include "proto/trust.pb.h"
 
@@ -23,10 +24,13 @@ std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConf
 std::set<std::string> labs_with_former_guests(const pb::ClusterConfig& config);
 bool may_have_been_guest(const pb::ClusterConfig& config, const pb::Server& server);
 
-// Whether this is a forced revocation that may have taken members off the list, with no leader and no removal.
+// Whether this is a forced revocation that may have taken members off the list, with no leader and no removal. Those
+// whose steps have been marked since do not count.
 bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record);
-// Whether the record names a lab or a server that is enrolled, or may have been.
-bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record);
+// Whether the record names a lab or a server that is enrolled, or may have been. A former member does not count if one
+// of the `earlier` records has revoked it, since the steps on which it may have worked were marked then.
+bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record,
+                          const AccessRecords& earlier = {});
 
 // A member can falsify the forces and the energies of a step, and only a second computation can tell. So the steps from
 // before a revocation are called unconfirmed. That is all of them, since only a leader says when a member joined.

@@ -27,6 +27,17 @@ TEST(FormerMembers, ALabIsNotForgottenWhenAnotherUsesItsServersName) {
   }
 }
 
+TEST(FormerMembers, ThoseThatAForcedRevocationHasDroppedCountOnlyUntilTheirStepsAreMarked) {
+  pb::ClusterConfig config;
+  (*config.mutable_notes())[dropped_member_note("d")] = "";
+  pb::AccessRecord forced;
+  forced.set_kind(pb::AccessRecord::LAB);
+  forced.add_other_members(1);
+  EXPECT_TRUE(may_have_been_member(config, forced));
+  note_unconfirmed_steps(config, {});
+  EXPECT_FALSE(may_have_been_member(config, forced));
+}
+
 TEST(FormerMembers, OnlyTheLabsOfGuestsAreRemembered) {
   pb::ClusterConfig config;
   pb::Server server;

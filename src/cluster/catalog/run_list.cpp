@@ -3,8 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/holds.h"
-#include "cluster/catalog/snapshot_debts.h"
-#include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/spent_ids.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/replies.h"
 
@@ -67,12 +66,15 @@ bool has_earned_its_place(const pb::ClusterConfig& config, const pb::Run& run, c
   return !is_replacement_withdrawn(config, run);
 }
 
-// The old run stays until it has the snapshots that are due, and until the run that it has itself replaced is gone.
-bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
+// The old run stays until it owes no snapshot, and until the run that it has itself replaced is gone.
+bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories,
+                  const Listings& listings) {
   if (!has_earned_its_place(config, run, histories)) return false;
   const pb::Run* old = find_run(config, run.replaces());
-  return !old || old->hidden() ||
-         !(owes_snapshots(config, histories, *old) || has_earned_its_place(config, *old, histories));
+  if (!old || old->hidden()) return true;
+  const auto listed = listings.contains(old->id()) ? std::optional(listings.at(old->id())) : std::nullopt;
+  return debt_of(config, histories, *old, listed) == SnapshotDebt::none &&
+         !has_earned_its_place(config, *old, histories);
 }
 
 // What is left to remove of the deleted runs that are no longer active.
@@ -85,11 +87,6 @@ class Leftovers {
       const auto end = shared.find(run.id());
       ends_[run.id()] = end == shared.end() ? Step{} : end->second;
       if (end == shared.end()) unneeded_.insert(run.id());
-      // A branch that shares no step with the run may still list its snapshot of the step at which they part.
-      const Step first{run.first_step()};
-      if (ends_[run.id()] == first && writes_first_step(run) && is_writer_for_a_living_run(config, run, first)) {
-        ends_[run.id()] = first + 1;
-      }
     }
     for (const Hold& hold : config.retention().holds()) {
       if (hold.reason() == Hold::BRANCH) unneeded_.erase(hold.run());
@@ -127,7 +124,8 @@ std::string describe_replacement(pb::ClusterConfig config, const Histories& hist
     text +=
         fmt::format(" It stays for now, since the new run asks for no step beyond its first ({}).", run.first_step());
   }
-  if (has_snapshots(old)) text += " It keeps its name and stays at least until its due snapshots are written.";
+  if (!writers_that_go_with(config, old).empty())
+    text += " It keeps its name and stays at least until its due snapshots are written.";
   hide(config, old);
   return text + fmt::format(" When the new run has computed and committed step {}, it will be deleted {}",
                             run.first_step() + 1, describe_deletion(config, histories, old));
@@ -166,20 +164,31 @@ std::string describe_failed_replacement(const pb::ClusterConfig& config, const p
       old->name(), name_or_id(config, failed));
 }
 
-bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories) {
+std::vector<RunId> runs_to_list(const pb::ClusterConfig& config, const Histories& histories) {
+  std::vector<RunId> runs;
+  for (const pb::Run& run : config.runs()) {
+    if (run.replaces() != 0 && has_replaced(config, run, histories, {{run.replaces(), ListedSnapshots::whole}}) &&
+        !has_replaced(config, run, histories, {}))
+      runs.push_back(run.replaces());
+  }
+  return runs;
+}
+
+bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories, const Listings& listings) {
   const Leftovers leftovers(config);
   const auto is_due = [&](const pb::Run& run) {
     const auto reaches_too_far = [&](const Hold& hold) { return leftovers.limit_of(hold).has_value(); };
-    return has_replaced(config, run, histories) || leftovers.is_unneeded(run) ||
+    return has_replaced(config, run, histories, listings) || leftovers.is_unneeded(run) ||
            (is_deleted(run) && std::ranges::any_of(wanted(config.retention(), run), reaches_too_far));
   };
   return std::ranges::any_of(config.runs(), is_due);
 }
 
-void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible) {
+void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible,
+                const Listings& listings) {
   auto& runs = *config.mutable_runs();
   for (pb::Run& run : runs) {
-    if (!has_replaced(config, run, histories)) continue;
+    if (!has_replaced(config, run, histories, listings)) continue;
     if (pb::Run* old = find_run(config, run.replaces()); old && !old->hidden()) {
       if (run.has_submission()) (*config.mutable_deletions())[old->id()] = run.submission();
       if (run.has_submission() && is_reversible && is_reversible(run.submission())) old->set_replaced_by(run.id());
@@ -202,7 +211,9 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsR
   }
   const auto is_unneeded = [&](const pb::Run& run) { return leftovers.is_unneeded(run); };
   for (const pb::Run& run : runs) {
-    if (is_unneeded(run)) note_snapshots_left(config, histories, run);
+    if (!is_unneeded(run)) continue;
+    note_snapshots_left(config, histories, run);
+    note_spent_id(config, run);
   }
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_unneeded), runs.end());
 }

@@ -8,7 +8,7 @@
 
 #include <functional>
 
-#include "cluster/catalog/runs.h"
+#include "cluster/catalog/snapshot_debts.h"
 
 namespace driftwell {
 
@@ -23,12 +23,17 @@ std::string describe_replacement(pb::ClusterConfig config, const Histories& hist
 // Tells the operator what becomes of the run that `failed` was to replace. Empty if there is none.
 std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed);
 
+// For runs whose replacements have advanced, what a listing has found since.
+using Listings = std::map<RunId, ListedSnapshots>;
+// The runs that would be replaced now, if a listing showed that their snapshots are whole.
+std::vector<RunId> runs_to_list(const pb::ClusterConfig& config, const Histories& histories);
 // Whether `sweep_runs` would change anything.
-bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories);
-// Hides each run whose replacement has advanced (`has_advanced`), unless the operator has set the run's state since
-// that was submitted. Removes what hidden runs no longer need.
+bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories, const Listings& listings = {});
+// Hides each run whose replacement has advanced (`has_advanced`), unless it owes snapshots (`debt_of`), or the operator
+// has set its state since that was submitted. Removes what hidden runs no longer need.
 using IsReversible = std::function<bool(const pb::Command::SignedRequest& submission)>;
-void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible = {});
+void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible = {},
+                const Listings& listings = {});
 
 // Whether the operator has shown that the run which this one was to replace is still wanted, or that run has
 // since skipped a snapshot.

@@ -74,13 +74,14 @@ const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run
   return found == lineage.rend() ? run : **found;
 }
 
-std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config) {
+std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config, RunId without) {
   std::map<RunId, Step> ends;
   // From the end of the list, so that each run comes after all of its branches.
   for (auto run = config.runs().rbegin(); run != config.runs().rend(); ++run) {
-    if (run->parent() == 0 || (run->hidden() && !ends.contains(run->id()))) continue;
+    const bool is_gone = run->hidden() || run->id() == without;
+    if (run->parent() == 0 || (is_gone && !ends.contains(run->id()))) continue;
     Step inherited_end{run->first_step()};
-    if (run->hidden()) inherited_end = std::min(inherited_end, ends.at(run->id()));
+    if (is_gone) inherited_end = std::min(inherited_end, ends.at(run->id()));
     ends[run->parent()] = std::max(ends[run->parent()], inherited_end);
   }
   return ends;

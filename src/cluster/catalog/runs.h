@@ -44,8 +44,9 @@ const pb::Run& run_with_step(const pb::ClusterConfig& config, const pb::Run& run
 std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run);
 
 // What the runs that are not deleted need of their ancestors. The map has each ancestor of such a run, through any
-// number of generations, with the first of its steps that no such descendant shares.
-std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config);
+// number of generations, with the first of its steps that no such descendant shares. The run `without` counts as
+// deleted.
+std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config, RunId without = 0);
 // The same, with the recoverable runs and their ancestors. They need no step but a first one that no model can make.
 std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config);
 // The same, with the runs that are not deleted, whose use has no end.

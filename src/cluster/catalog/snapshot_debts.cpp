@@ -10,13 +10,16 @@
 namespace driftwell {
 namespace {
 
-// The run and its hidden ancestors, whose snapshots may be written again only while it exists.
-std::vector<RunId> runs_that_go_with(const pb::ClusterConfig& config, const pb::Run& run) {
-  std::vector<RunId> runs;
-  for (const pb::Run* each : lineage_of(config, run)) {
-    if (each->id() == run.id() || each->hidden()) runs.push_back(each->id());
+// `writer` is `run` or a hidden ancestor, which goes on writing the snapshots that it shares with other living runs.
+bool has_snapshot_due(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& writer,
+                      const pb::Run& run) {
+  Step first{noted_end(config, writer)};
+  Step end = history_of(histories, writer.id()).end();
+  if (writer.id() != run.id()) {
+    first = std::max(first, shared_ends(config, run.id())[writer.id()]);
+    end = std::min(end, shared_ends(config)[writer.id()]);
   }
-  return runs;
+  return first_due_from(writer, first.value) < end;
 }
 
 }  // namespace
@@ -35,14 +38,26 @@ std::string note_of_ids(const std::set<uint64_t>& ids) {
   return note;
 }
 
-bool has_snapshot_debt(const pb::ClusterConfig& config, const pb::Run& run) {
-  const std::set<uint64_t> owing = ids_in_note(config, kOwingRunsNote);
-  return std::ranges::any_of(runs_that_go_with(config, run), [&](RunId id) { return owing.contains(id); });
+std::vector<const pb::Run*> writers_that_go_with(const pb::ClusterConfig& config, const pb::Run& run) {
+  std::vector<const pb::Run*> writers = lineage_of(config, run);
+  std::erase_if(writers, [&](const pb::Run* each) {
+    return !has_snapshots(*each) || (each->id() != run.id() && !each->hidden());
+  });
+  return writers;
 }
 
-bool mending_relies_on(const pb::ClusterConfig& config, const pb::Run& run) {
-  return std::ranges::any_of(runs_that_go_with(config, run),
-                             [&](RunId id) { return is_mending_snapshots(config, id); });
+SnapshotDebt debt_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
+                     std::optional<ListedSnapshots> listed) {
+  const std::vector<const pb::Run*> writers = writers_that_go_with(config, run);
+  if (writers.empty()) return SnapshotDebt::none;
+  const std::set<uint64_t> owing = ids_in_note(config, kOwingRunsNote);
+  const auto is_mending = [&](const pb::Run* writer) { return is_mending_snapshots(config, writer->id()); };
+  const auto is_owing = [&](const pb::Run* writer) { return owing.contains(writer->id()); };
+  const auto has_one_due = [&](const pb::Run* writer) { return has_snapshot_due(config, histories, *writer, run); };
+  if (std::ranges::any_of(writers, is_mending)) return SnapshotDebt::due;
+  if (std::ranges::any_of(writers, is_owing) || listed == ListedSnapshots::away) return SnapshotDebt::stuck;
+  if (std::ranges::any_of(writers, has_one_due) || listed == ListedSnapshots::lost) return SnapshotDebt::due;
+  return listed ? SnapshotDebt::none : SnapshotDebt::unknown;
 }
 
 }  // namespace driftwell

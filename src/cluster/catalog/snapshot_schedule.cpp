@@ -6,8 +6,6 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "cluster/catalog/snapshot_debts.h"
-
 namespace driftwell {
 namespace {
 
@@ -66,7 +64,6 @@ void close_snapshot_period(const pb::ClusterConfig& config, const History& histo
   if (const uint64_t period = snapshot_period(before); period > 0 && first_due_from(before, end) < history.end()) {
     end = history.newest().step() / period * period + 1;
   }
-  if (end > run.first_step()) labels[kFirstStepLabel] = writes_first_step(before) ? "yes" : "no";
   if (snapshot_period(before) > 0 && first < end) {
     labels[kEarlierPeriodsLabel] += fmt::format("{} {} {} ", first, end, snapshot_period(before));
   }
@@ -74,8 +71,7 @@ void close_snapshot_period(const pb::ClusterConfig& config, const History& histo
 }
 
 void forget_earlier_snapshot_periods(pb::Run& branch) {
-  for (const char* label : {kPeriodBeginsLabel, kEarlierPeriodsLabel, kFirstStepLabel})
-    branch.mutable_labels()->erase(label);
+  for (const char* label : {kPeriodBeginsLabel, kEarlierPeriodsLabel}) branch.mutable_labels()->erase(label);
 }
 
 uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -103,31 +99,6 @@ Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
 bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run) {
   const auto note = config.notes().find(kMendedSnapshotsNote);
   return note != config.notes().end() && note->second.find(run_id_text(run)) != std::string::npos;
-}
-
-bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
-  return mending_relies_on(config, run) || has_snapshot_debt(config, run) ||
-         (has_snapshots(run) && next_due(config, run) < history_of(histories, run.id()).end());
-}
-
-bool writes_first_step(const pb::Run& run) {
-  if (const auto label = run.labels().find(kFirstStepLabel); label != run.labels().end()) return label->second == "yes";
-  return snapshot_period(run) > 0 && run.first_step() % snapshot_period(run) == 0;
-}
-
-const pb::Run& writer_of(const pb::ClusterConfig& config, const pb::Run& listing, Step step) {
-  const std::vector<const pb::Run*> lineage = lineage_of(config, listing);
-  for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
-    if (step.value > (*run)->first_step() || (step.value == (*run)->first_step() && writes_first_step(**run)))
-      return **run;
-  }
-  return *lineage.front();
-}
-
-bool is_writer_for_a_living_run(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
-  return std::ranges::any_of(config.runs(), [&](const pb::Run& other) {
-    return !other.hidden() && writer_of(config, other, step).id() == run.id();
-  });
 }
 
 }  // namespace driftwell

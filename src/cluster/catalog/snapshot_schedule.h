@@ -44,19 +44,5 @@ Step next_due(const pb::ClusterConfig& config, const pb::Run& run);
 // Has a line "RUN" for each run of which a lost snapshot is being written and copied again.
 constexpr const char* kMendedSnapshotsNote = "snapshot_mending";
 bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run);
-// Whether a snapshot of a committed step has yet to be written, or written again. A deletion would lose it.
-bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
-// Is part of the refusal of such a deletion, by which `driftwell delete` knows to wait.
-constexpr const char* kSnapshotsAreDue = "has scheduled snapshots that are still due";
-
-// If the period has been changed, this label says whether the earlier one covered the run's first step: "yes" or "no".
-constexpr const char* kFirstStepLabel = "snapshot_of_first_step";
-bool writes_first_step(const pb::Run& run);
-
-// The run that wrote a snapshot of the run `listing`. A branch and its parent both have the step at which they part,
-// but they split it into different files, so only one of them may count.
-const pb::Run& writer_of(const pb::ClusterConfig& config, const pb::Run& listing, Step step);
-// Whether `run` is that writer for any run that is not hidden.
-bool is_writer_for_a_living_run(const pb::ClusterConfig& config, const pb::Run& run, Step step);
 
 }  // namespace driftwell

@@ -10,6 +10,7 @@
 #include "balance/plan.h"
 #include "cluster/consensus/config.h"
 #include "cluster/consensus/handover.h"
+#include "cluster/consensus/listed_snapshots.h"
 #include "cluster/consensus/signatures.h"
 #include "cluster/consensus/timing.h"
 #include "net/endpoint.h"
@@ -85,6 +86,10 @@ struct NodeOptions {
   std::function<Step(RunId)> end_of_digests = [](RunId) { return Step{}; };
   // Asked of the leader, again and again, about all but the steps of a departing server that has no more work.
   std::function<Handover(const Leaver&)> handover = [](const Leaver&) { return Handover::safe(); };
+  // Asked of the leader before it lets a run go. It begins a new listing, and calls back on the loop.
+  std::function<void(RunId, std::function<void(ListedSnapshots)>)> list_snapshots = [](RunId, const auto& done) {
+    done(ListedSnapshots::whole);
+  };
   // Signs with this server's own key, and checks another server's signature. Both are called from any thread.
   std::function<Bytes(ByteView text)> sign = [](ByteView) { return Bytes(); };
   std::function<bool(const pb::Server& signer, ByteView text, ByteView signature)> verify = [](auto&&...) {

@@ -26,7 +26,7 @@ bool has_revoked_member(pb::ClusterConfig config, Signatures& signatures);
 // See MetadataLog::forget_revoked_majority. Returns nothing if the configuration is to stay as it is.
 std::optional<pb::ClusterConfig> without_revoked_majority(pb::ClusterConfig config, pb::ClusterConfig committed,
                                                           ServerId self, Signatures& signatures);
-// The key of an empty note, which says that this member was dropped as part of a revoked majority, with no removal.
+// The key of a note which says that this member was dropped as part of a revoked majority, with no removal.
 inline std::string dropped_member_note(const std::string& name) { return "dropped/" + name; }
 
 }  // namespace driftwell

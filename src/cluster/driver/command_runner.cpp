@@ -15,8 +15,6 @@
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/snapshot_debts.h"
-#include "cluster/catalog/snapshot_schedule.h"
-#include "cluster/catalog/spent_seeds.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
@@ -41,6 +39,22 @@ bool has_come_back(const pb::ClusterConfig& config, const pb::Command& deletion)
   const RunId replacement = deletion.expected_settings().replaced_by();
   const pb::Run* run = find_run(config, deletion.run());
   return replacement != 0 && run && (!run->hidden() || (is_recoverable(*run) && run->replaced_by() != replacement));
+}
+
+// The living run that the command deletes, unless it also gives up the run's snapshots.
+const pb::Run* run_to_lose(const pb::ClusterConfig& config, const pb::Command& command) {
+  if (!command.has_delete_run() || command.force() || has_come_back(config, command)) return nullptr;
+  const pb::Run* run = find_run(config, command.run());
+  return run && !run->hidden() ? run : nullptr;
+}
+
+std::string describe_debt(const pb::Run& run, SnapshotDebt debt) {
+  if (debt == SnapshotDebt::due)
+    return fmt::format("run {} {}; wait for them, or give them up with --force", run.name(), kSnapshotsAreDue);
+  return fmt::format(
+      "a snapshot of run {} has yet to be written again. Bring absent servers back or remove them, see the alerts of "
+      "`driftwell status`, and try again; or give the snapshot up with --force",
+      run.name());
 }
 
 // Whether the participants share one machine, although the pool has another.
@@ -84,7 +98,7 @@ void CommandRunner::take(const pb::Request& request, const net::Responder& respo
     // Every append costs every server a sync, so the renewals that come during a step share one.
     const bool waits_for_step = command.pin().can_wait() && lead_.coordinator() && !lead_.coordinator()->quiet();
     const bool waits = is_researchers && (lead_.replicator().is_appending() || waits_for_step);
-    waits ? put_off_.push_back(request) : carry_out_in_turn(request, false);
+    waits ? put_off_.push_back(request) : carry_out_in_turn(request, {});
   }
   // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))
@@ -92,21 +106,21 @@ void CommandRunner::take(const pb::Request& request, const net::Responder& respo
 }
 
 void CommandRunner::resume() {
-  for (const pb::Request& request : std::exchange(put_off_, {})) carry_out(request, false);
+  for (const pb::Request& request : std::exchange(put_off_, {})) carry_out(request, {});
 }
 
 void CommandRunner::begin_epoch() {
   put_off_.clear();
   orders_.clear();
-  for (const auto& entry : pending_.all()) carry_out_in_turn(entry.second, false);
+  for (const auto& entry : pending_.all()) carry_out_in_turn(entry.second, {});
 }
 
 // An order about a run takes time in proportion to the pool's runs, and hundreds can come at once.
-void CommandRunner::carry_out_in_turn(const pb::Request& request, bool has_fresh_disk_reports) {
+void CommandRunner::carry_out_in_turn(const pb::Request& request, Findings findings) {
   const pb::Command& command = request.command();
-  if (!is_order_about_a_run(command) && !command.has_expect_run()) return carry_out(request, has_fresh_disk_reports);
-  orders_.add([this, request, has_fresh_disk_reports] {
-    if (lead_.is_running()) carry_out(request, has_fresh_disk_reports);  // Otherwise the next epoch does.
+  if (!is_order_about_a_run(command) && !command.has_expect_run()) return carry_out(request, findings);
+  orders_.add([this, request, findings] {
+    if (lead_.is_running()) carry_out(request, findings);  // Otherwise the next epoch does.
   });
 }
 
@@ -127,7 +141,7 @@ bool CommandRunner::awaits_new_epoch(const pb::Command& command) {
   return !entry->second;
 }
 
-void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_reports) {
+void CommandRunner::carry_out(const pb::Request& request, Findings findings) {
   // Removals and revocations may be the only way to get a second machine back.
   if (is_order_about_a_run(request.command()) && lacks_second_machine(lead_.config(), lead_.participants())) {
     return pending_.respond(
@@ -143,21 +157,32 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
     command.mutable_signed_request()->set_signer_record(verdict.signer_record);
   }
   if (const std::string why = hold_to_limits(command); !why.empty()) return conclude(request, verdict, refuse(why));
+  if (const pb::Run* run = run_to_lose(lead_.config(), command)) {
+    const SnapshotDebt debt = debt_of(lead_.config(), metadata_.histories(), *run, findings.snapshots);
+    if (debt == SnapshotDebt::unknown) return list_snapshots_for(request);
+    if (debt != SnapshotDebt::none) return conclude(request, verdict, refuse(describe_debt(*run, debt)));
+  }
   const CommandVerdict kept = verdict;  // A departure that is called off answers its requests, and forgets them.
   const pb::Reply reply = amend_as_others_allow(command);
   const bool needs_room = command.has_submit() || command.has_expect_run();
-  if (reply.outcome() == pb::Reply::REFUSED && needs_room && !has_fresh_disk_reports) {
+  if (reply.outcome() == pb::Reply::REFUSED && needs_room && !findings.has_fresh_disk_reports) {
     // The operator may just have made room. Every server reports its disk when it acknowledges an append.
     return lead_.replicator().when_committed([this, request] {
       if (!lead_.in_epoch()) return;  // The next epoch carries it out.
       workers_.review_disks(lead_.participants());
-      carry_out_in_turn(request, true);
+      carry_out_in_turn(request, {.has_fresh_disk_reports = true});
     });
   }
   if (!is_departure(command) || reply.outcome() == pb::Reply::REFUSED) return conclude(request, kept, reply);
   // `Dismissals` answers these.
   if (kept.order == 0) return;
   record_outcome(lead_.replicator().amend(), kept.order, kept.expires, reply, server_id(name_to_depart(command)));
+}
+
+// If the epoch ends meanwhile, the next one begins anew.
+void CommandRunner::list_snapshots_for(const pb::Request& request) {
+  const auto go_on = [this, request](ListedSnapshots listed) { carry_out_in_turn(request, {.snapshots = listed}); };
+  context_.options.list_snapshots(request.command().run(), lead_.epoch()->lifetime.guard(go_on));
 }
 
 // The refusal of an order is committed too, or a late attempt could do what its sender was told has not been done.
@@ -182,11 +207,9 @@ void CommandRunner::describe_absence(pb::Reply& reply) const {
 // Makes a submitter's order say whose run it adds. Returns why the order is refused, or nothing.
 std::string CommandRunner::hold_to_limits(pb::Command& command) const try {
   if (!command.has_signed_request() || !(is_order_about_a_run(command) || command.has_expect_run())) return "";
-  const Order order = context_.signatures.read_order(command.signed_request());
-  const std::string submitter = order.submitter();
+  const std::string submitter = context_.signatures.read_order(command.signed_request()).submitter();
   if (submitter.empty()) return "";
   std::string why = objection_to_order(lead_.config(), metadata_.histories(), submitter, command);
-  if (why.empty()) why = objection_to_seed(lead_.config(), order);
   // Only an operator can make a submission void before it has come.
   if (command.has_delete_run() && !find_run(lead_.config(), command.run())) command.clear_signed_request();
   if (!why.empty() || !(command.has_submit() || command.has_expect_run())) return why;
@@ -258,8 +281,10 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
   if (!rebuilds) return accept();
 
-  const bool ends_a_membership =
-      record->kind() != pb::AccessRecord::ALERT && !is_repeated && may_have_been_member(lead_.config(), *record);
+  AccessRecords others = records_in(lead_.config(), context_.signatures);
+  others.erase({record->kind(), record->name()});
+  const bool ends_a_membership = record->kind() != pb::AccessRecord::ALERT && !is_repeated &&
+                                 may_have_been_member(lead_.config(), *record, others);
   const std::string message = rebuild_config();
   if (ends_a_membership)
     note_unconfirmed_steps(replicator.amend(), newest_steps(lead_.config(), metadata_.histories()));
@@ -325,21 +350,6 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       const pb::Run* run = find_run(lead_.config(), command.run());
       if (run && command.has_gone() && !has_number(command.gone(), run->number()))
         return refuse("the order does not name the run's number");
-      if (run && !run->hidden() && !command.force() && owes_snapshots(lead_.config(), inputs.histories, *run)) {
-        // Waiting may not help with that, so `driftwell delete` must not take it for snapshots that are due.
-        if (has_snapshot_debt(lead_.config(), *run) && !mending_relies_on(lead_.config(), *run)) {
-          return refuse(
-              fmt::format("a snapshot of run {} has yet to be written again. Bring absent servers back or remove them, "
-                          "see the alerts of `driftwell status`, and try again; or give the snapshot up with --force",
-                          run->name()));
-        }
-        return refuse(
-            fmt::format("run {} {}; wait for them, or give them up with --force", run->name(), kSnapshotsAreDue));
-      }
-      if (run && !run->submitter().empty() && !run->submission().authorization().empty()) {
-        const Order submission = context_.signatures.read_order(run->submission());
-        note_spent_seed(replicator.amend(), submission);
-      }
       pb::Reply reply = delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
       Deletions(lead_.config(), context_.signatures).forget_in(replicator.amend());
       return reply;

@@ -31,9 +31,16 @@ class CommandRunner {
   std::string rebuild_config();
 
  private:
+  // What has been found out for a request since it came.
+  struct Findings {
+    bool has_fresh_disk_reports = false;
+    std::optional<ListedSnapshots> snapshots;
+  };
+
   bool awaits_new_epoch(const pb::Command& command);
-  void carry_out_in_turn(const pb::Request& request, bool has_fresh_disk_reports);
-  void carry_out(const pb::Request& request, bool has_fresh_disk_reports);
+  void carry_out_in_turn(const pb::Request& request, Findings findings);
+  void carry_out(const pb::Request& request, Findings findings);
+  void list_snapshots_for(const pb::Request& request);
   void conclude(const pb::Request& request, const CommandVerdict& verdict, pb::Reply reply);
   std::string objection_to_recovery(const pb::Run& run, const pb::Command& command) const;
   std::string hold_to_limits(pb::Command& command) const;

@@ -18,6 +18,7 @@
 namespace driftwell {
 namespace {
 
+constexpr Duration kRestBetweenListings = std::chrono::seconds(2);
 using Hold = pb::Hold;
 using Presence = Leaving::Presence;
 
@@ -84,6 +85,26 @@ RetentionInputs StorageManager::inputs() const {
           .sides = std::move(sides)};
 }
 
+// A listing counts only for the review that follows it. After one that finds a lack, the next waits for a while.
+void StorageManager::sweep_runs() {
+  LogReplicator& replicator = parts_.replicator;
+  const Histories& histories = parts_.metadata.histories();
+  for (const RunId run : runs_to_list(replicator.config(), histories)) {
+    if (listings_.contains(run) || !being_listed_.insert(run).second) continue;
+    parts_.context.options.list_snapshots(run, lifetime_.guard([this, run](ListedSnapshots listed) {
+      listings_[run] = listed;
+      const auto allow_next = [this, run] { being_listed_.erase(run); };
+      parts_.context.clock.after(kRestBetweenListings, lifetime_.guard(allow_next));
+    }));
+  }
+  const Listings listings = std::exchange(listings_, {});
+  if (!has_runs_to_sweep(replicator.config(), histories, listings)) return;
+  const auto is_reversible = [this](const pb::Command::SignedRequest& submission) {
+    return parts_.context.signatures.read_order(submission).command.submit().is_reversible();
+  };
+  driftwell::sweep_runs(replicator.amend(), histories, is_reversible, listings);
+}
+
 void StorageManager::review_holds() {
   LogReplicator& replicator = parts_.replicator;
   // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
@@ -98,11 +119,7 @@ void StorageManager::review_holds() {
     replicator.set_alert(alert.key(), alert.text(), alert.run());
   }
   if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
-  if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
-    sweep_runs(replicator.amend(), parts_.metadata.histories(), [this](const pb::Command::SignedRequest& submission) {
-      return parts_.context.signatures.read_order(submission).command.submit().is_reversible();
-    });
-  }
+  sweep_runs();
   RetentionInputs known = inputs();
   known.disks = parts_.disks.take_outlook();
   pb::Retention retention = replicator.config().retention();

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "cluster/catalog/run_list.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/polls.h"
 #include "cluster/repair/departures.h"
@@ -63,6 +64,7 @@ class StorageManager {
     Dependence verdict;
   };
 
+  void sweep_runs();
   Unrepaired unrepaired_steps(bool with_recent) const;
   std::map<RunStep, WantedStep> wanted_steps() const;
   bool awaits_returns(const std::set<ServerId>& present) const;
@@ -96,6 +98,9 @@ class StorageManager {
   Instant last_inventory_{};
   Duration inventory_took_{};
   std::optional<Lifetime> inventory_;  // While one is under way.
+  std::set<RunId> being_listed_;
+  Listings listings_;
+  Lifetime lifetime_;
 };
 
 }  // namespace driftwell

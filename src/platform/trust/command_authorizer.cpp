@@ -5,6 +5,8 @@
 
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/own_membership.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/catalog/spent_ids.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
@@ -43,14 +45,16 @@ void check_record(const AccessList& access, const pb::Command& command, const pb
   if (replaces_token && command.has_signed_request()) throw DataError("{} has a token: revoke it first", record.name());
 }
 
-// Until the pool has deleted a run, it lists every ID that was ever used.
-void check_id_of_run(const std::string& submitter, const pb::Command& command, const pb::ClusterConfig& config) {
+// Releases up to 0.7 noted no spent IDs, so a submitter may not choose one freely once a run has been deleted.
+void check_id_of_run(const VerifiedRequest& request, const pb::Command& command, const pb::ClusterConfig& config) {
   const RunId id = command.submit().run().id();
-  const uint64_t seed = command.expected_settings().id();
-  if (config.deletions().empty() || (seed != 0 && id == id_from_seed(submitter, seed))) return;
-  throw DataError(
-      "the run's ID may be that of a deleted run, since it does not follow from a seed; submit with this "
-      "version of driftwell");
+  const pb::Run& origin = command.expected_settings();
+  const bool is_derived = origin.id() != 0 && id == id_from_seed(request.signer, origin.id(), origin.number());
+  const bool must_be_derived = request.is_submitter && !config.deletions().empty();
+  if ((is_derived || !must_be_derived) &&
+      (find_run(config, id) || !may_be_spent(config, id, is_derived ? origin.number() : 0)))
+    return;
+  throw DataError("the run's ID may be that of a deleted run; submit again, with this version of driftwell");
 }
 
 void check_members_own(const pb::Command& command, ServerId sender, ServerId leader, const pb::ClusterConfig& config) {
@@ -114,8 +118,10 @@ pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Co
   return request;
 }
 
-RunId id_from_seed(const std::string& submitter, uint64_t seed) {
-  const Bytes hash = sha256(fmt::format("driftwell run {} {}", submitter, seed));
+RunId id_from_seed(const std::string& signer, uint64_t seed, uint64_t least_number) {
+  const Bytes hash =
+      sha256(least_number == 0 ? fmt::format("driftwell run {} {}", signer, seed)
+                               : fmt::format("driftwell numbered run {} {} {}", signer, seed, least_number));
   return ByteReader(hash).get<RunId>();
 }
 
@@ -151,7 +157,7 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   if (median_date && !check_signature(access, command, std::nullopt).is_recent(now)) now = *median_date;
   const VerifiedRequest request = check_signature(access, command, now);
   if (!request.lab.empty()) check_removal_by_a_lab(request.lab, command.remove(), config);
-  if (request.is_submitter && command.has_submit()) check_id_of_run(request.signer, command, config);
+  if (command.has_submit()) check_id_of_run(request, command, config);
   check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);

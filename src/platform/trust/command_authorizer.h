@@ -21,9 +21,8 @@ constexpr const char* kCommandPath = "/v1/admin/commands";
 pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Command& command,
                                         WallTime now = std::chrono::system_clock::now());
 
-// The pool forgets the IDs of deleted runs, whose snapshots stay. So a submitter cannot choose a run's ID, but only the
-// seed from which that follows.
-RunId id_from_seed(const std::string& submitter, uint64_t seed);
+// The ID of a new run, by which the pool can tell that no deleted run has had it. See cluster/catalog/spent_ids.h.
+RunId id_from_seed(const std::string& signer, uint64_t seed, uint64_t least_number);
 
 // Throws DataError if the signer is a submitter or a lab, and the command is not one for them.
 void require_right_to(const pb::Command& command, const VerifiedRequest& request);

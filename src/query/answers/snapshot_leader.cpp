@@ -122,7 +122,8 @@ void SnapshotLeader::lead() {
       const ViewPtr view = pool_.watch.wait(kMendingPoll, is_own_duty);
       if (!leads(*view)) continue;
       const bool has_member_gone = !std::ranges::includes(members_of(*view), members_at_last_look_);
-      if (has_member_gone || pool_.watch.now() >= next_look_) look_for_losses(*view);
+      if (is_asked_to_look_.exchange(false) || has_member_gone || pool_.watch.now() >= next_look_)
+        look_for_losses(*view);
       handover_.advance();
       for (auto& [id, mending] : mending_) {
         if (const pb::Run* run = find_run(*view->config, id)) mend_next(*view, *run, mending);
@@ -243,9 +244,10 @@ std::vector<ListedFile> SnapshotLeader::look_at_run(const PoolView& view, const 
   // A small snapshot may have had all of its files on the servers that have gone.
   if (is_listed && listing.silent.empty() && !is_note_false(view, run)) {
     for (const Step step : written_steps(view, run)) {
-      if (!listing.files.contains(step) && !listing.taken_away.contains(step)) lost.insert(step);
+      if (!listing.files.contains(step) && is_lost(view, listing, step)) lost.insert(step);
     }
   }
+  if (is_listed && lost.empty() && listing.silent.empty()) mending_[run.id()] = {};
   if (is_listed) mending_[run.id()].steps = std::move(lost);
   last_seen_[view.selected].keep_only_lost(listing, handover_.expected_back(listing.silent), to_copy);
   return to_copy;
@@ -441,17 +443,21 @@ std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, 
   return reply.outcome() == pb::Reply::REFUSED ? std::optional("it is lost, and " + reply.message()) : std::nullopt;
 }
 
-// Whoever replaces a run counts on its due snapshots. Returns what the alert about them must add.
-std::string SnapshotLeader::withdraw_replacements(const pb::ClusterConfig& config, RunId old) {
+// Whoever replaces a run counts on its due snapshots, also on those of its deleted ancestors. Returns what the alert
+// about them must add.
+std::string SnapshotLeader::withdraw_replacements(const pb::ClusterConfig& config, RunId writer) {
   const std::set<RunId> noted = ids_in_note(config, kWithdrawnReplacementsNote);
   std::set<RunId> withdrawn;
-  bool has_any = false;
+  RunId old = 0;
   for (const pb::Run& run : config.runs()) {
-    has_any |= run.replaces() == old;
-    if (run.replaces() == old || (run.replaces() != 0 && noted.contains(run.id()))) withdrawn.insert(run.id());
+    const pb::Run* replaced = run.replaces() != 0 ? find_run(config, run.replaces()) : nullptr;
+    const bool loses_it =
+        replaced && std::ranges::count(writers_that_go_with(config, *replaced), writer, &pb::Run::id) > 0;
+    if (loses_it) old = replaced->id();
+    if (loses_it || (run.replaces() != 0 && noted.contains(run.id()))) withdrawn.insert(run.id());
   }
   if (withdrawn != noted) write_note(kWithdrawnReplacementsNote, note_of_ids(withdrawn));
-  if (!has_any) return "";
+  if (old == 0) return "";
   return fmt::format(". So it is not replaced. Export the steps that you need, and then give `driftwell delete {}`.",
                      run_id_text(old));
 }

@@ -2,6 +2,8 @@
 // are lost, and has those copied or written again.
 #pragma once
 
+#include <atomic>
+
 #include "query/answers/snapshot_folder.h"
 #include "query/answers/snapshot_handover.h"
 #include "query/digests/digest_log.h"
@@ -15,6 +17,8 @@ class SnapshotLeader {
 
   // Works whenever this server leads, until the watch stops. Only one thread may call it.
   void lead();
+  // Has it look for lost files without the usual rest. Any thread.
+  void look_soon() { is_asked_to_look_ = true; }
 
  private:
   // What the leader knows of one run's snapshots that have lost a file.
@@ -42,7 +46,7 @@ class SnapshotLeader {
   std::optional<std::string> ask_to_replay(const pb::Run& run, Step due, std::optional<Step> first_frame = {});
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void await_replay(RunId run, Step step);
-  std::string withdraw_replacements(const pb::ClusterConfig& config, RunId old);
+  std::string withdraw_replacements(const pb::ClusterConfig& config, RunId writer);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step, StepReader::Purpose purpose, bool is_mending, int& failures_in_a_row);
   SnapshotListing copy_step(RunId run, Step step);
@@ -62,6 +66,7 @@ class SnapshotLeader {
   std::map<RunId, Mending> mending_;
   std::map<RunId, LastSeenCopies> last_seen_;
   Instant next_look_{};
+  std::atomic<bool> is_asked_to_look_ = false;
   std::set<ServerId> members_at_last_look_;
 };
 

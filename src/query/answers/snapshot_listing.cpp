@@ -102,12 +102,14 @@ std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, s
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
 }
 
+bool is_lost(const PoolView& view, const SnapshotListing& listing, Step step) {
+  const auto files = listing.files.find(step);
+  return files == listing.files.end() ? !listing.taken_away.contains(step)
+                                      : whole_files(view, step, files->second).empty();
+}
+
 bool lacks_a_snapshot(const PoolView& view, const SnapshotListing& listing) {
-  return std::ranges::any_of(written_steps(view, view.run()), [&](Step step) {
-    const auto files = listing.files.find(step);
-    return files == listing.files.end() ? !listing.taken_away.contains(step)
-                                        : whole_files(view, step, files->second).empty();
-  });
+  return std::ranges::any_of(written_steps(view, view.run()), [&](Step step) { return is_lost(view, listing, step); });
 }
 
 std::set<ServerId> members_of(const PoolView& view) {

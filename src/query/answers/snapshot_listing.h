@@ -33,7 +33,9 @@ Unlisted list_every_run(EngineClient& engine, const PoolView& view,
 
 // `whole_snapshot` for that step of the selected run.
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files);
-// Whether a snapshot that the selected run has written, and that has not been taken away, is not whole in the listing.
+// For a step that should have a snapshot: whether that is neither whole in the listing, nor has been taken away.
+bool is_lost(const PoolView& view, const SnapshotListing& listing, Step step);
+// Whether that holds for a snapshot that the selected run has written.
 bool lacks_a_snapshot(const PoolView& view, const SnapshotListing& listing);
 // The members that may have files.
 std::set<ServerId> members_of(const PoolView& view);

@@ -124,9 +124,7 @@ std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, cons
   RunId id = 0;
   for (std::string alert; lines >> id >> std::ws && std::getline(lines, alert);) {
     const pb::Run* run = find_run(config, id);
-    // A branch may list a deleted run's snapshot of the parting step, even if it shares no step with that run.
-    const bool may_be_listed = std::string_view(key) == kLostSnapshotsNote && shared_ends(config).contains(id);
-    if (run && (may_be_listed || is_in_use(config, *run, {run->first_step()}))) alerts[id] = alert;
+    if (run && is_in_use(config, *run, {run->first_step()})) alerts[id] = alert;
   }
   return alerts;
 }
@@ -176,15 +174,18 @@ std::string note_of_taken_steps(const PoolView& view, const std::map<RunId, std:
 }
 
 std::set<Step> noted_as_taken_away(const PoolView& view) {
-  std::vector<Stretch> stretches = stretches_in(*view.config, kTakenStepsNote);
-  std::erase_if(stretches, [&](const Stretch& stretch) { return stretch.run != view.selected; });
+  const std::vector<Stretch> stretches = stretches_in(*view.config, kTakenStepsNote);
   if (stretches.empty()) return {};
-  const std::vector<Step> steps = steps_dealt_with(view, view.run());
   std::set<Step> taken;
-  for (const Stretch& stretch : stretches) {
-    for (auto step = std::ranges::lower_bound(steps, stretch.first); step != steps.end() && *step <= stretch.last;
-         ++step)
-      taken.insert(*step);
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    if (std::ranges::count(stretches, run->id(), &Stretch::run) == 0) continue;
+    std::vector<Step> steps = steps_dealt_with(view, *run);
+    std::erase_if(steps, [&](Step step) { return &writer_of(view, step) != run; });
+    for (const Stretch& stretch : stretches) {
+      if (stretch.run == run->id())
+        taken.insert(std::ranges::lower_bound(steps, stretch.first),
+                     std::ranges::upper_bound(steps, std::max(stretch.first, stretch.last)));
+    }
   }
   return taken;
 }
@@ -198,17 +199,12 @@ bool is_note_false(const PoolView& view, const pb::Run& run) {
          Step{noted_end(*view.config, run)} > first_uncommitted_snapshot(view, run);
 }
 
-const pb::Run& writer_of(const PoolView& view, Step step) {
-  return driftwell::writer_of(*view.config, view.run(), step);
-}
+const pb::Run& writer_of(const PoolView& view, Step step) { return run_with_step(*view.config, view.run(), step); }
 
-// A hidden run needs only the snapshots that its branches list. That may include the step at which they part from it.
+// A hidden run needs only the snapshots that its branches list.
 Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   const Step end = history_of(view.histories, run.id()).end();
-  if (!run.hidden()) return end;
-  const Step parting = shared_ends(*view.config)[run.id()];
-  const bool is_due = first_due_from(run, parting.value) == parting || parting.value < start_of_period(run);
-  return std::min(end, is_due && is_writer_for_a_living_run(*view.config, run, parting) ? parting + 1 : parting);
+  return run.hidden() ? std::min(end, shared_ends(*view.config)[run.id()]) : end;
 }
 
 bool is_pending(const PoolView& view, const pb::Run& run) {

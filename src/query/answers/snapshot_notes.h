@@ -48,14 +48,14 @@ std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end);
 std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step);
 // The value of kTakenStepsNote, for these steps.
 std::string note_of_taken_steps(const PoolView& view, const std::map<RunId, std::set<Step>>& steps);
-// The selected run's own steps in that note.
+// The selected run's steps in that note, with those that it shares with its ancestors.
 std::set<Step> noted_as_taken_away(const PoolView& view);
 
 // No honest note goes beyond this, since the snapshot of this step cannot have been written yet.
 Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run);
 bool is_note_false(const PoolView& view, const pb::Run& run);
 
-// The run that writes the selected run's snapshot of that step.
+// The run that writes the selected run's snapshot of that step. It is the one that has the step in every other route.
 const pb::Run& writer_of(const PoolView& view, Step step);
 // No snapshot from this step on is due yet, or is of any use.
 Step end_of_snapshots(const PoolView& view, const pb::Run& run);

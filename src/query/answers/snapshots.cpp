@@ -1,6 +1,9 @@
 #include "query/answers/snapshots.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/consensus/quorum.h"
 #include "formats/doubt.h"
 #include "query/answers/answers.h"
@@ -76,6 +79,7 @@ void Snapshots::start() {
 void Snapshots::join() {
   leading_ = nullptr;
   scrubbing_ = nullptr;
+  listing_ = nullptr;
   own_files_.join();
 }
 
@@ -86,6 +90,48 @@ void Snapshots::notice(const PoolView& view) {
 
 Handover Snapshots::handover(const Leaver& leaver) {
   return has_folder_ ? handover_.verdict(leaver) : Handover::safe();
+}
+
+void Snapshots::list_for_deletion(RunId run, std::function<void(ListedSnapshots)> done) {
+  std::unique_lock lock(mutex_);
+  to_list_.emplace_back(run, std::move(done));
+  if (std::exchange(is_listing_, true)) return;
+  lock.unlock();
+  listing_ = pool_.watch.threads().start([this] { take_listings_in_turn(); });
+}
+
+void Snapshots::take_listings_in_turn() {
+  std::unique_lock lock(mutex_);
+  while (!to_list_.empty() && !pool_.watch.stopped()) {
+    const auto [run, done] = std::move(to_list_.front());
+    to_list_.pop_front();
+    lock.unlock();
+    try {
+      done(has_folder_ ? judge_for_deletion(pool_.watch.view()->for_run(run)) : ListedSnapshots::whole);
+    } catch (const std::exception& error) {
+      spdlog::debug("the snapshots of run {} cannot be listed: {}", run_id_text(run), error.what());
+      if (!pool_.watch.stopped()) done(ListedSnapshots::away);
+    }
+    lock.lock();
+  }
+  is_listing_ = false;
+}
+
+ListedSnapshots Snapshots::judge_for_deletion(const PoolView& view) {
+  const SnapshotListing listing = list_for_client(view);
+  ListedSnapshots verdict = ListedSnapshots::whole;
+  for (const pb::Run* writer : writers_that_go_with(*view.config, view.run())) {
+    for (const Step step : written_steps(view, *writer)) {
+      if (&writer_of(view, step) != writer || !is_lost(view, listing, step)) continue;
+      const auto files = listing.files.find(step);
+      const bool is_certain =
+          files == listing.files.end() ? listing.silent.empty() : has_lost_a_file(files->second, listing.excused);
+      if (!is_certain) return ListedSnapshots::away;
+      verdict = ListedSnapshots::lost;
+    }
+  }
+  if (verdict == ListedSnapshots::lost) leader_.look_soon();
+  return verdict;
 }
 
 // The servers that are left out of the work are probably down, so they are waited for only if something is lacking.
@@ -137,6 +183,9 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
   }
   std::vector<uint64_t> missing = has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>();
   const Json last_missing = missing.empty() ? Json() : Json(std::ranges::max(missing));
+  std::vector<uint64_t> lost = missing;
+  std::erase_if(lost, [&](uint64_t step) { return !is_lost(view, listing, {step}); });
+  lost.resize(std::min(lost.size(), kMaxMissingListed));
   missing.resize(std::min(missing.size(), kMaxMissingListed));
   return json_response({{"pending", has_run && snapshots_pending(view)},
                         {"silent_servers", listing.silent.size()},
@@ -144,6 +193,7 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
                         {"files", std::move(whole_list)},
                         {"incomplete_files", std::move(incomplete_list)},
                         {"missing_steps", missing},
+                        {"lost_steps", lost},
                         {"last_missing_step", last_missing}});
 }
 

@@ -3,8 +3,10 @@
 // The leader also looks for snapshots that have lost a file, and has them written again.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 
+#include "cluster/consensus/listed_snapshots.h"
 #include "query/answers/answers.h"
 #include "query/answers/snapshot_leader.h"
 #include "query/answers/snapshot_notes.h"
@@ -26,6 +28,8 @@ class Snapshots {
   void notice(const PoolView& view);
   // See NodeOptions::handover.
   Handover handover(const Leaver& leaver);
+  // See NodeOptions::list_snapshots. Call it on the loop. It calls back on another thread.
+  void list_for_deletion(RunId run, std::function<void(ListedSnapshots)> done);
 
   // Both are about the selected run, with the snapshots that it shares with its ancestors. A server passes on a file
   // that it does not have, since clients cannot reach every lab.
@@ -39,6 +43,8 @@ class Snapshots {
     bool is_marked = false;
   };
 
+  void take_listings_in_turn();
+  ListedSnapshots judge_for_deletion(const PoolView& view);
   SnapshotListing list_for_client(const PoolView& view);
   Source own_file(const PoolView& view, const HttpRequest& request, const std::filesystem::path& path);
   Source other_servers_file(const PoolView& view, const HttpRequest& request);
@@ -50,6 +56,12 @@ class Snapshots {
   SnapshotLeader leader_;
   Threads::Handle leading_;
   Threads::Handle scrubbing_;
+
+  // Deletions have a thread of their own, since the leader's can spend minutes on another run's snapshot.
+  std::mutex mutex_;
+  std::deque<std::pair<RunId, std::function<void(ListedSnapshots)>>> to_list_;
+  bool is_listing_ = false;
+  Threads::Handle listing_;
 };
 
 }  // namespace driftwell
