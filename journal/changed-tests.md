@@ -652,3 +652,4 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - A branch no longer lists its parent's snapshot of the parting step, so three tests that required this were replaced ("Give the parting step to the branch in the tests of snapshots"). Two in `test_changed_schedules.py` still damage the snapshot of step 10 after the parent's deletion and require the same list back: in one the branch now begins at step 11, and in the other its period covers step 10. `snapshots_test.cpp` checks both sides of the new boundary. The expected failure `test_parents_snapshot_on_another_grid.py` became a stricter test in `test_owed_snapshots.py`. `SpentSeedsTest` went with the dated seeds, and `SpentIdsTest` covers their successor. Review pending.
 - `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.
 - The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. Review pending.
+- The planted bug `grandparent-forgotten` follows a renamed condition, and plants the same fault ("Fit a planted bug to the renamed condition"). Review pending.

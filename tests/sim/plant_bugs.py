@@ -186,7 +186,7 @@ BUGS = {
         ("cluster/catalog/run_list.cpp", "  hide(config, *run);",
          "  hide(config, *run); for (auto& other : *config.mutable_runs()) { if (other.parent() == id) other.clear_parent(); }"),
     ],
-    "grandparent-forgotten": [("cluster/catalog/runs.cpp", "(run->hidden() && !ends.contains(run->id()))", "run->hidden()")],
+    "grandparent-forgotten": [("cluster/catalog/runs.cpp", "(is_gone && !ends.contains(run->id()))", "is_gone")],
     "full-server-cannot-vote": [("cluster/member.cpp", "} catch (const DiskFullError&) {\n    if (session()) session()->fail(failure);",
                                  "} catch (const DiskFullError&) {\n    disk_failed(failure);")],
     "plan-for-an-earlier-incarnation": [
