@@ -157,7 +157,8 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   if (median_date && !check_signature(access, command, std::nullopt).is_recent(now)) now = *median_date;
   const VerifiedRequest request = check_signature(access, command, now);
   if (!request.lab.empty()) check_removal_by_a_lab(request.lab, command.remove(), config);
-  if (command.has_submit()) check_id_of_run(request, command, config);
+  // A further attempt at an order only gets the outcome of the first.
+  if (command.has_submit() && !outcome_of(config, request.order)) check_id_of_run(request, command, config);
   check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);
