@@ -24,12 +24,15 @@ def as_operator(runs, path, command=None):
     return wait_until(attempt, path)
 
 
+def listed_ids(runs):
+    return [run["id"] for run in json.loads(as_operator(runs, "/v1/admin/config").body)["runs"]]
+
+
 def delete_and_forget(runs, name, run_id):
     runs.operate("submit", "--ic", "plummer:n=20", "--name", "trial", "--steps", 1)
     runs.wait_for("trial")
     runs.operate("delete", name)
-    wait_until(lambda: all(run["id"] != run_id for run in json.loads(as_operator(runs, "/v1/admin/config").body)["runs"]),
-               "the run to leave the list")
+    wait_until(lambda: run_id not in listed_ids(runs), "the run to leave the list")
     runs.operate("delete", "trial")  # This order sums up the one before.
 
 

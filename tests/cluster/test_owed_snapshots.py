@@ -1,4 +1,4 @@
-"""No change but a forced deletion drops a snapshot that is owed, and each snapshot belongs to the run that has its step."""
+"""No change but a forced deletion drops a snapshot that is owed, and a snapshot has the owner of its step."""
 
 import subprocess
 

@@ -47,7 +47,8 @@ struct CommandVerdict {
   std::string signer_record;  // See Command.SignedRequest.
   // The same for all attempts at one order, or 0 if the signature does not say which order it is for.
   uint64_t order = 0;
-  int64_t expires = 0;  // The second since 1970 at which this attempt does.
+  int64_t expires = 0;    // The second since 1970 at which this attempt does.
+  std::string objection;  // If set, the order is refused, unless an earlier attempt has an outcome.
 };
 
 struct NodeOptions {

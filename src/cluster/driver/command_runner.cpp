@@ -151,6 +151,7 @@ void CommandRunner::carry_out(const pb::Request& request, Findings findings) {
   if (verdict.outcome != pb::Reply::DONE) return pending_.respond(request, reply_of(verdict.outcome, verdict.why));
   if (verdict.amend) verdict.amend(lead_.replicator().amend());
   if (const auto earlier = outcome_of(lead_.config(), verdict.order)) return conclude(request, verdict, *earlier);
+  if (!verdict.objection.empty()) return conclude(request, verdict, refuse(verdict.objection));
   if (awaits_new_epoch(request.command())) return;
   pb::Command command = request.command();
   if (command.has_signed_request() && context_.options.authorize) {

@@ -29,6 +29,16 @@ std::optional<pb::AccessRecord> record_in(const AccessList& access, const pb::Cl
   return std::nullopt;
 }
 
+// Releases up to 0.7 noted no spent IDs, so a submitter may not choose one freely once a run has been deleted.
+bool is_id_new(const VerifiedRequest& request, const pb::Command& command, const pb::ClusterConfig& config) {
+  const RunId id = command.submit().run().id();
+  const pb::Run& origin = command.expected_settings();
+  const bool is_derived = origin.id() != 0 && id == id_from_seed(request.signer, origin.id(), origin.number());
+  const bool must_be_derived = request.is_submitter && !config.deletions().empty();
+  return (is_derived || !must_be_derived) &&
+         (find_run(config, id) || !may_be_spent(config, id, is_derived ? origin.number() : 0));
+}
+
 // The functions below throw DataError to refuse.
 
 void check_record(const AccessList& access, const pb::Command& command, const pb::ClusterConfig& config) {
@@ -43,18 +53,6 @@ void check_record(const AccessList& access, const pb::Command& command, const pb
   const bool replaces_token = record.kind() == pb::AccessRecord::TOKEN && !record.revoked() && !listed->revoked() &&
                               record.token_sha256() != listed->token_sha256();
   if (replaces_token && command.has_signed_request()) throw DataError("{} has a token: revoke it first", record.name());
-}
-
-// Releases up to 0.7 noted no spent IDs, so a submitter may not choose one freely once a run has been deleted.
-void check_id_of_run(const VerifiedRequest& request, const pb::Command& command, const pb::ClusterConfig& config) {
-  const RunId id = command.submit().run().id();
-  const pb::Run& origin = command.expected_settings();
-  const bool is_derived = origin.id() != 0 && id == id_from_seed(request.signer, origin.id(), origin.number());
-  const bool must_be_derived = request.is_submitter && !config.deletions().empty();
-  if ((is_derived || !must_be_derived) &&
-      (find_run(config, id) || !may_be_spent(config, id, is_derived ? origin.number() : 0)))
-    return;
-  throw DataError("the run's ID may be that of a deleted run; submit again, with this version of driftwell");
 }
 
 void check_members_own(const pb::Command& command, ServerId sender, ServerId leader, const pb::ClusterConfig& config) {
@@ -157,11 +155,11 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   if (median_date && !check_signature(access, command, std::nullopt).is_recent(now)) now = *median_date;
   const VerifiedRequest request = check_signature(access, command, now);
   if (!request.lab.empty()) check_removal_by_a_lab(request.lab, command.remove(), config);
-  // A further attempt at an order only gets the outcome of the first.
-  if (command.has_submit() && !outcome_of(config, request.order)) check_id_of_run(request, command, config);
   check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);
+  if (command.has_submit() && !is_id_new(request, command, config))
+    verdict.objection = "the run's ID may be that of a deleted run; submit again, with this version of driftwell";
   verdict.signer_record = access.find_signed(pb::AccessRecord::TOKEN, request.signer);
   spdlog::info("the operator {} asks for {}, through {}{}", request.signer, describe(command),
                name_and_lab(config, sender), verdict.why.empty() ? "" : ", but " + verdict.why);
