@@ -663,3 +663,4 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.
 - The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. Review pending.
 - The planted bug `grandparent-forgotten` follows a renamed condition, and plants the same fault ("Fit a planted bug to the renamed condition"). Review pending.
+- `test_replacing_and_deleting_say_what_goes` now waits until the replaced run has left the list ("Wait for the replacement itself in the test of named runs"). It used to look both runs up by their common name, so its wait ended at once, and it failed when the old run still owed its snapshot of step 8, as the guide allows. Its assertions are unchanged. Review pending.

@@ -132,7 +132,9 @@ def test_replacing_and_deleting_say_what_goes(start, reference):
     replaced = runs.operate("submit", "--branch", 4, "--run", "first", "--replace", "--name", "first", "--dt", dt)
     assert "run first will be replaced: it has reached step 8, and has 5 kept steps" in replaced.stderr
     assert "kept steps up to 4 stay" in replaced.stderr
-    wait_until(lambda: runs.listed()["first"]["id"] != old["id"], "the replacement")
+    # Both runs are listed under that name until the old one has written its snapshots.
+    wait_until(lambda: old["id"] not in [run["id"] for run in runs.get("", "runs?current=1")["runs"]],
+               "the replacement")
     new = runs.wait_for("first")
     assert runs.ask(old["id"], "steps/6").status == 404
     assert runs.ask("first", "steps/6").headers["Driftwell-Run-Id"] == new["id"]
