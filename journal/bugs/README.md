@@ -197,6 +197,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Removing servers
 
+- [A removed server that was still in the tree crashed the leader](released-server-crashed-the-leader.md)
 - [Removing all seeds at once cut the operator off](all-seeds-removed-at-once.md)
 - [No branch or replay began while the only server of the second machine was leaving](branch-waits-for-a-leaving-server.md)
 - [A deletion prevented the rewriting of a snapshot on which a removal had counted](deletion-undid-what-a-removal-counted-on.md)
@@ -592,6 +593,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The check of IDs held up a file's first step for minutes](check-of-ids-held-up-a-file.md)
 - [A control run had another time step than its encounter](control-run-had-another-step.md)
 - [A cosmological snapshot was evolved as an isolated system](cosmological-input.md)
+- [Cosmological files that did not say so plainly were evolved as isolated](cosmological-files-without-a-header.md)
+- [Half-written and unclosed files were read with zeros](half-written-table.md)
+- [Four ordinary inputs and outputs were refused or at risk](ordinary-inputs-were-refused.md)
 - [A satellite on its orbit was refused as cosmological](satellite-was-called-cosmological.md)
 - [Whole files of other codes were refused](files-of-other-codes.md)
 - [A galaxy from a PKDGRAV3 file lost its velocities](galaxy-lost-its-velocities.md)
