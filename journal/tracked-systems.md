@@ -56,6 +56,8 @@ So overlapping systems of similar masses get an allowance of up to 35%, which we
 
 A nucleus of 200 particles has a mean velocity that is 8 km/s off. The whole galaxy's is exact at rest, but tens of km/s off after a passage. A fixed share in between fails on both sides.
 So the sphere grows while its mean agrees with those of all smaller ones. By our estimate a tolerance of two errors would stop 4% of quiet galaxies early, so it is 2.75. The price is that a real drift of up to about two errors goes unnoticed.
+A nucleus among coarse halo particles really wanders by more than its shot noise, and a tester (a model) saw the velocity of a lone galaxy jump between 0 and 9 km/s. Letting the inner tenth of the particles differ by 8% of their dispersion changed little, since all within 3 kpc moves.
+Such a floor for every sphere would hide a real drift of 10 km/s, so we left it out, and the guide says so. `centres` also sums a host's particles into its satellite's velocity, which was 90 km/s off for a dwarf in a disc. Summing only the peak's own galaxy is still to be tried.
 `centres` sums the shells in the round in which it measured densities anyway.
 
 ## No errands
