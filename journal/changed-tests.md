@@ -648,26 +648,16 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 
 ## Release 0.8
 
-- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. Review pending.
+A model that wrote none of these changes gave the verdicts, by reading the diffs. It ran only the old tests of the shared halo, the two discs and the compact satellites against the tracked systems, and pytest's collection of tests.
+
+- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order.
   - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bug-overlapping-clumps-are-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
   - The three diffuse satellites and the swarm of clumps of 15 particles are tested only with `sources`. They are no longer promised without.
   - The four expected failures became ordinary tests with the same limits. The wide satellite is named, and must now have its own mass too.
   - The test of a branch's cached answers uses a model without galaxy numbers, since a galaxy's group no longer depends on `since`.
-- The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). Review pending.
-- A branch no longer lists its parent's snapshot of the parting step, so three tests that required this were replaced ("Give the parting step to the branch in the tests of snapshots"). Two in `test_changed_schedules.py` still damage the snapshot of step 10 after the parent's deletion and require the same list back: in one the branch now begins at step 11, and in the other its period covers step 10. `snapshots_test.cpp` checks both sides of the new boundary. The expected failure `test_parents_snapshot_on_another_grid.py` became a stricter test in `test_owed_snapshots.py`. `SpentSeedsTest` went with the dated seeds, and `SpentIdsTest` covers their successor. Review pending.
-- Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. Review pending.
-- Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. Review pending.
-- The tests of hedged walks went with them ("Remove the tests of hedged walks"): `test_hedged_walks.py`, the campaign `helpers`, `walk_gauge_test.cpp`, three cases of `step_runner_test.cpp` and the simulator's wrong helpers. The tests of the walk itself stay as `outside_walk_test.cpp`, and now walk every range both during and after its owner's pass. The simulator's fault that struck a helper strikes a backup that has just taken over a hot slice, and the faults beside a straggler wait until a step has waited for it, in place of a helper's walk. Review pending.
-- The simulator excuses an upload that the pool has ended for room ("Let the simulator judge uploads that end for room"). Before, any such refusal of a submission failed the seed, though P343 promises it. It is now excused once, and only if all uploads ended while disks were filled and no run had advanced beyond its steps in flight for the promised time since a leader began to wait. The operator must then succeed with a second upload. Review pending.
-- The tests of pools that mix 0.6 with this release became tests across the new wire version ("Test upgrades across the new wire version"). Review pending.
-A model that wrote none of these changes gave the verdicts, by reading the diffs. It ran only the old tests of the shared halo, the two discs and the compact satellites against the tracked systems, and pytest's collection of tests.
-
-- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order.
   - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need only be two groups, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
-  - The three diffuse satellites and the swarm of clumps of 15 particles are tested only with `sources`. They are no longer promised without.
-  - The four expected failures became ordinary tests with the same limits. The wide satellite is named, and must now have its own mass too.
-  - The test of a branch's cached answers uses a model without galaxy numbers, since a galaxy's group no longer depends on `since`.
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). **Justified in part.** The cored host, the black holes at radius 10 and the early spin became ordinary tests that are as strict or stricter, and the expected failures moved on to harder cases. But the demand that a shared halo's mass stay within 15% from step 15 to 16 was dropped without a word. The tracked systems meet it, with 120.6 and 121.2, but no test demands it.
+- A branch no longer lists its parent's snapshot of the parting step, so three tests that required this were replaced ("Give the parting step to the branch in the tests of snapshots"). Two in `test_changed_schedules.py` still damage the snapshot of step 10 after the parent's deletion and require the same list back: in one the branch now begins at step 11, and in the other its period covers step 10. `snapshots_test.cpp` checks both sides of the new boundary. The expected failure `test_parents_snapshot_on_another_grid.py` became a stricter test in `test_owed_snapshots.py`. `SpentSeedsTest` went with the dated seeds, and `SpentIdsTest` covers their successor. **Justified,** since a step now has one owner. The new test also demands a 404 for the parent's file.
 - Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. **Justified.** Only that one line is passed over.
 - Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. **Justified.** Reservation: without the package, yt still wraps one galaxy onto the other, and no test shows that any more. The entry point is checked only by its name, so the tested yt needs an `import`.
 - The tests of hedged walks went with them ("Remove the tests of hedged walks"): `test_hedged_walks.py`, the campaign `helpers`, `walk_gauge_test.cpp`, three cases of `step_runner_test.cpp` and the simulator's wrong helpers. The tests of the walk itself stay as `outside_walk_test.cpp`, and now walk every range both during and after its owner's pass. The simulator's fault that struck a helper strikes a backup that has just taken over a hot slice, and the faults beside a straggler wait until a step has waited for it, in place of a helper's walk. **Justified** by the deleted mechanism. The walk that stays is now covered by unit tests alone. P153 and P196 only lose that mechanism.
@@ -679,16 +669,11 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
   - An old server can no longer be removed by an upgraded leader. `test_last_copies_of_snapshots.py` removes or drains its holder after the upgrade, and demands two copies on the servers that stay. The old test counted three, of which one lay unused on a server that was still old. This also replaces `test_leave_during_an_upgrade.py`.
   - `leave --dir` must succeed while the old servers keep their majority. After that a server of 0.7 may report that it could not hand over, as it must, and still has to exit with 0.
   - `TakesMigrantsThatAnOlderVersionHasNotSummed` went with its path.
-- The test of one token taking all threads left `tests/known_issues`, and now demands what it expected to fail ("Demand that long polls keep no other token out"). It waited for exactly step 1 of a run that goes on, which it could miss, and now waits for any step. It also checks that the polls reach their limit. Review pending.
-- `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. Review pending.
-- The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. Review pending.
-- The planted bug `grandparent-forgotten` follows a renamed condition, and plants the same fault ("Fit a planted bug to the renamed condition"). Review pending.
-- `test_replacing_and_deleting_say_what_goes` now waits until the replaced run has left the list ("Wait for the replacement itself in the test of named runs"). It used to look both runs up by their common name, so its wait ended at once, and it failed when the old run still owed its snapshot of step 8, as the guide allows. Its assertions are unchanged. Review pending.
-- The referee of copies forgets a first copy whose hold ended while it was on its way ("Forget a copy whose hold ended on its way"). In seed 1559 at 942c03a7, a copy of checkpoint 4 was ordered at 25.98 s, its hold ended at 26.57 s, and it arrived over a slow link at 28.99 s. A revocation held the step again at 59.82 s, so repair rightly sent it again. The referee already forgot copies whose hold ends after their arrival. It now does the same once for each copy, and only if the receiver has known a hold on just that step. Review pending.
-- The test of a galaxy in external potentials also demands that it starts at their centre ("Demand that a host starts at the centre of its potentials"). Without that, its case of an encounter passed with release 0.7. Review pending.
 - The test of one token taking all threads left `tests/known_issues`, and now demands what it expected to fail ("Demand that long polls keep no other token out"). It waited for exactly step 1 of a run that goes on, which it could miss, and now waits for any step. It also checks that the polls reach their limit. **Stricter.**
 - `test_working_day.py` passes the new option `guests=0` to the plan, and skips its short day without root, since a local day now refuses to run outside its own network namespaces. With root, as in CI, it asserts the same. **Justified.** Without root, nothing plays a day now.
 - The planted bug `cached-answer-of-another-step` moved with the code that makes the keys ("Plant the bug of cached answers in the shared key"). It still takes the step out of the key, and now also its digest. **As strict.**
+- The planted bug `grandparent-forgotten` follows a renamed condition, and plants the same fault ("Fit a planted bug to the renamed condition"). **As strict.**
+- `test_replacing_and_deleting_say_what_goes` now waits until the replaced run has left the list ("Wait for the replacement itself in the test of named runs"). It used to look both runs up by their common name, so its wait ended at once, and it failed when the old run still owed its snapshot of step 8, as the guide allows. Its assertions are unchanged. **Justified.** The guide on runs says that the old run stays until it has its snapshots.
 - The referee of copies forgets a first copy whose hold ended while it was on its way ("Forget a copy whose hold ended on its way"). In seed 1559 at 942c03a7, a copy of checkpoint 4 was ordered at 25.98 s, its hold ended at 26.57 s, and it arrived over a slow link at 28.99 s. A revocation held the step again at 59.82 s, so repair rightly sent it again. The referee already forgot copies whose hold ends after their arrival. It now does the same once for each copy, and only if the receiver has known a hold on just that step. **Justified, with a reservation.** The reviewer did not replay the seed. The rule does not ask when the hold ended, so it also excuses one repetition of a first copy that was ordered after that. A copy of a step that is still held is judged as before.
 - The test of a galaxy in external potentials also demands that it starts at their centre ("Demand that a host starts at the centre of its potentials"). Without that, its case of an encounter passed with release 0.7. **Stricter.**
 - b29a90f4 moved two expected failures to the ordinary tests, those of a limited address space and of a replaced token's series, and gave the early spin a bound on its gap. **Stricter,** but it mixes them with the product's code, against the rule.
