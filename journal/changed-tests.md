@@ -650,13 +650,12 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 
 A model that wrote none of these changes gave the verdicts, by reading the diffs. It ran only the old tests of the shared halo, the two discs and the compact satellites against the tracked systems, and pytest's collection of tests.
 
-- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order.
+- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order. Since 065061cf and 86e2978f that loss is a known issue, with expected failures at the old limits, and the discs' centres are checked again, to 0.25 in place of 0.2.
   - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bug-overlapping-clumps-are-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
   - The three diffuse satellites and the swarm of clumps of 15 particles are tested only with `sources`. They are no longer promised without.
   - The four expected failures became ordinary tests with the same limits. The wide satellite is named, and must now have its own mass too.
   - The test of a branch's cached answers uses a model without galaxy numbers, since a galaxy's group no longer depends on `since`.
-  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need only be two groups, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
-- The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). **Justified in part.** The cored host, the black holes at radius 10 and the early spin became ordinary tests that are as strict or stricter, and the expected failures moved on to harder cases. But the demand that a shared halo's mass stay within 15% from step 15 to 16 was dropped without a word. The tracked systems meet it, with 120.6 and 121.2, but no test demands it.
+- The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). **Justified in part.** The cored host, the black holes at radius 10 and the early spin became ordinary tests that are as strict or stricter, and the expected failures moved on to harder cases. But the demand that a shared halo's mass stay within 15% from step 15 to 16 was dropped without a word. 065061cf restored it.
 - A branch no longer lists its parent's snapshot of the parting step, so three tests that required this were replaced ("Give the parting step to the branch in the tests of snapshots"). Two in `test_changed_schedules.py` still damage the snapshot of step 10 after the parent's deletion and require the same list back: in one the branch now begins at step 11, and in the other its period covers step 10. `snapshots_test.cpp` checks both sides of the new boundary. The expected failure `test_parents_snapshot_on_another_grid.py` became a stricter test in `test_owed_snapshots.py`. `SpentSeedsTest` went with the dated seeds, and `SpentIdsTest` covers their successor. **Justified,** since a step now has one owner. The new test also demands a 404 for the parent's file.
 - Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. **Justified.** Only that one line is passed over.
 - Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. **Justified.** Reservation: without the package, yt still wraps one galaxy onto the other, and no test shows that any more. The entry point is checked only by its name, so the tested yt needs an `import`.
