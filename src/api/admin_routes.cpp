@@ -100,6 +100,7 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   if (request.caller.name.starts_with(kLabSigner)) {  // It needs only to count its servers, and to number a removal.
     config.clear_runs();
     config.clear_deletions();
+    config.clear_runs_submitted();
     config.clear_notes();
   }
   if (const auto only = request.parameters.find("run"); only != request.parameters.end()) {
