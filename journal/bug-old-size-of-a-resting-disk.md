@@ -1,6 +1,6 @@
 # `submit` was refused by the old size of a resting server's disk
 
-**This is open again, and has no test.** The fix below, 5374b01d, was undone with its test. In the first full run with it, a pool on full disks never reached step 91 (`test_no_room_to_recompute.py`). We suspected this fix, and did not prove it.
+**This is open again, and has no test.** The fix below, 5374b01d, was undone with its test. In the first full run with it, a pool on full disks never reached step 91 (`test_no_room_to_recompute.py`). We suspected this fix, but [the stall happens without it](bugs/run-waited-for-room-for-ever.md).
 
 **Found by.** The simulator, with seed 5303765 at a412eb5d.
 

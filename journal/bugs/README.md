@@ -54,6 +54,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Repair can take a crowded disk beyond 85%](repair-can-pass-its-limit.md)
 - [Repair filled the disks, so one crash stopped the run](repair-filled-the-disks.md)
 - [Repair can stay a few kept steps behind a run for good](repair-trails-a-run.md)
+- [A run on full disks could wait for room for ever](run-waited-for-room-for-ever.md)
 - [A replay beside the run kept tight disks full](replay-fills-tight-disks.md)
 - [Frequent restarts kept old steps on the disks](restarts-keep-recent-steps.md)
 - [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
