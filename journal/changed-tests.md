@@ -666,3 +666,4 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - The referee of copies forgets a first copy whose hold ended while it was on its way ("Forget a copy whose hold ended on its way"). In seed 1559 at 942c03a7, a copy of checkpoint 4 was ordered at 25.98 s, its hold ended at 26.57 s, and it arrived over a slow link at 28.99 s. A revocation held the step again at 59.82 s, so repair rightly sent it again. The referee already forgot copies whose hold ends after their arrival. It now does the same once for each copy, and only if the receiver has known a hold on just that step. Review pending.
 - The test of a galaxy in external potentials also demands that it starts at their centre ("Demand that a host starts at the centre of its potentials"). Without that, its case of an encounter passed with release 0.7. Review pending.
 - Three checks are strict again ("Restore the checks of owed steps and of a recheck"). A run that fills the disks has 170,000 particles. A shown step must come back with its digest after two or three servers are lost, where only one refusal was forbidden. A faulty server works for 10 steps, and the test pins the last of them in place of rounding down. Review pending.
+- The campaign with seed 213 left the expected failures, and must pass ("Tell the slow return of lost steps from other findings"). That with seed 306 excuses only a wait for lost steps, where it excused any failure. Both still run only on request. Review pending.
