@@ -184,6 +184,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
+- [Expected failures that always show](expected-failures-that-always-show.md): open bugs in virtual time, a search over seeds, and the checks that were restored.
 - [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 - [A quicker `make test`](a-gate-of-ten-minutes.md): caches across checkouts, stages side by side, and how the cores are shared.
@@ -250,6 +251,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
 - [A pool of three machines takes no file while one is down](bug-no-file-with-a-server-down.md)
+- [`submit` refuses runs that earlier releases computed on the same disks (open)](bug-submit-refuses-runs-that-fitted.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)

@@ -30,7 +30,7 @@ The time in which the others compute is free, since the bound allows for that st
 
 Those figures rest on an estimate, by which a young run's short logs load up to four times as fast as was measured for usual ones. With `--long-logs`, which charges the measured cost, the earlier hang costs 6.0 s.
 Of that, 1.8 s pass before the epoch ends, and 3.2 s go to loading the slices and repeating the step. As with the crash below, only a takeover within the step would shorten that, so no fix was tried.
-`tests/known_issues/test_early_hang_with_long_logs.py` shows it.
+`tests/known_issues/test_gaps_in_a_simulated_day.py` shows it.
 A trace of that opening shows that one backup at half speed loads for 1.74 s, and no other server for more than 0.68 s. Its one slice has 0.80 million particles, where the lost server's eight have 0.37 million on average.
 The simulated run has so few particles that its first cuts are rough. Those of a real run should differ by a few per cent, so part of the miss may belong to the model. That has not been confirmed, and the test is unchanged.
 
@@ -46,7 +46,7 @@ No fix was built for that. A side run gives way to the active one, so its first 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
 
 **One worker's fault on real machines.** On 80 machines with a mean step of 3 s, a power loss cost 10.9 s and a kill 9.9 s, where about 8 s are promised. [The costs of a recovery](what-faults-cost.md) and one step add up to more than that bound, so it needs a takeover within the step, which was not built.
-In the simulated day on 80 servers a silent worker cost two steps and 1.6 to 2.1 s in four seeds. `tests/known_issues/test_gaps_in_a_simulated_day.py` has the worst.
+In the simulated day on 80 servers a silent worker cost two steps and 1.6 to 2.1 s in four seeds. `tests/known_issues/test_gaps_in_a_simulated_day.py` shows such a miss on 24 servers.
 
 ## Four attempts that were dropped
 

@@ -38,4 +38,4 @@ Cutouts, tracks and wide queries now claim their peak from `AnswerMemory`, which
 The scrub and the copying of slices claim nothing, and a holder keeps the cells of its largest picture. We did not find what made the one peak of 224 MB. The two other servers of that trial reached 163 and 169 MB.
 To keep 60 MB more from the particles would refuse runs that release 0.6 computes. A move waits only briefly, so an answer that is in a long scan can outlast the wait.
 
-**The test.** `tests/known_issues/test_memory_is_short.py`, which may still fail. It reached 272 MB on release 0.6, and 149 to 156 MB in three runs now.
+**The tests.** `tests/known_issues/full_server_test.cpp` shows what is let in. `tests/known_issues/test_memory_is_short.py` reached 272 MB on release 0.6 with three kinds of query, and 149 to 165 MB now. With six kinds it reaches 168 to 210 MB.

@@ -667,3 +667,9 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 - The test of a galaxy in external potentials also demands that it starts at their centre ("Demand that a host starts at the centre of its potentials"). Without that, its case of an encounter passed with release 0.7. Review pending.
 - Three checks are strict again ("Restore the checks of owed steps and of a recheck"). A run that fills the disks has 170,000 particles. A shown step must come back with its digest after two or three servers are lost, where only one refusal was forbidden. A faulty server works for 10 steps, and the test pins the last of them in place of rounding down. Review pending.
 - The campaign with seed 213 left the expected failures, and must pass ("Tell the slow return of lost steps from other findings"). That with seed 306 excuses only a wait for lost steps, where it excused any failure. Both still run only on request. Review pending.
+- `known_issue` lost `always=False`, so every expected failure fails if it passes ("Make every expected failure show in every run"). [The journal](expected-failures-that-always-show.md) lists the new form of each. Review pending.
+  - Seven bugs moved from real pools or a long drill to staged situations. The gaps are staged on 24 servers with the costliest victim, and with the same bounds. Both kinds search their seeds for the first that shows the bug.
+  - The test of uplinks accepted any number of false silences. It now demands that the run goes on with the right digests, and a unit test shows the open bug.
+  - The test of memory has three more kinds of query, and the flood is priced at five times the rate. Both are harder to meet.
+  - `test_four_thousand_runs.py` accepted both outcomes, and went. The long test of 4,000 runs demands the same single leader, with smaller suites.
+  - In the fix for full disks, `visitor_room_test.cpp` follows a changed signature.

@@ -30,6 +30,9 @@ struct DayOptions {
   bool print_steps = false;
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;
+  // That pause strikes the follower whose slices take longest to load, and only as it is about to finish a step.
+  // A lab that fades is the leader's.
+  bool worst_case = false;
   double dead_links_at_s = 0;  // From the submission. A server then loses its links to those that back up its slices.
   DeadLinks dead_links = DeadLinks::backups;
 };
@@ -60,7 +63,9 @@ class Day {
   void send_queries(Host& host);
   void strike();
   Host& full_speed_follower();
+  Host& costliest_follower();
   void pause_once();
+  void pause(Host& host);
   Fabric::Cut choose_dead_links();
   void cut_links();
   size_t pass(const std::string& name, int span_s, double mean_speed);
@@ -76,6 +81,7 @@ class Day {
   Traffic traffic_{timeline_, world_.fabric};
   std::map<ServerId, Duties> duties_;
   std::set<ServerId> struck_;
+  ServerId to_pause_ = 0;  // At its next kick.
   std::mt19937_64 wander_random_{options_.seed};
   std::map<ServerId, balance::HostLoad> host_loads_;
 };
