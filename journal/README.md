@@ -119,6 +119,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Every step's digest](every-digest.md): 24 bytes a step on each server, beside a history that is thinned out.
 - [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
 - [Deleting and replacing runs](deleting-and-replacing-runs.md): a branch keeps its past, a replacement waits for a computed step, and revocations outlast an upgrade.
+- [Owed snapshots](owed-snapshots.md): one rule, and a new listing, before a run is deleted or replaced.
+- [IDs that never recur](ids-that-never-recur.md): an ID follows from the pool's count of runs, and the last 256 are listed.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
 
 ## The network and failure detection
@@ -153,7 +155,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
-- [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step.
+- [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.
+- [Tracked systems](tracked-systems.md): fixed sources, cores that locate them, a control for clumps, and one velocity.
 - [Series through time](series-through-time.md): orders without a leader, and one replay for many frames.
 - [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
@@ -229,8 +232,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A satellite that moves with its host's disc gets part of that disc (open)](bug-satellite-takes-part-of-a-disc.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)
+- [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [`groups` and `centres` miss a satellite that overlaps its host's centre (open)](bug-wide-satellites-are-missed.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps (open)](bug-a-shared-halo-comes-and-goes.md)
 - [`groups` misses the stars that only several black holes together hold (open)](bug-groups-miss-wide-black-holes.md)
@@ -245,7 +248,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A signed read, upload or `trust-disks` counts once on each server](bug-signature-counts-on-each-server.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
-- [A branch on a new grid lists its parent's file as the snapshot of its first step (open)](bug-branch-lists-a-snapshot-of-another-grid.md)
 - [A submitter who brings back a replaced run raises an alert for the whole pool (open)](bug-submitters-recovered-run-raises-an-alert.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
