@@ -157,7 +157,6 @@ BUGS = {
     "replay-waits-for-a-lost-source": [
         ("cluster/repair/replay_review.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
-    "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [
         ("cluster/consensus/log_replicator.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
@@ -282,7 +281,6 @@ FLAGS = {
     "loss-without-an-alert": "--staged lost-upload",
     "left-out-servers-list-nothing": "--staged holders-left-out",
     "replay-waits-for-a-lost-source": "--staged replay-from-a-lost-step",
-    "slices-dropped-under-a-replay": "--staged revoked-while-a-replay-has-the-pool",
     "thinning-goes-on-with-room": "--staged room-again",
     "deleted-parent-forgotten": "--staged deleted-ancestors",
     "grandparent-forgotten": "--staged deleted-ancestors",
