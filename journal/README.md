@@ -231,6 +231,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
+- [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
+- [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
 - [The debris of a heavier galaxy that a dense one tears up is in no group (open)](bug-debris-of-the-heaviest-is-in-no-group.md)
 - [`centres` can list a galaxy twice (open)](bug-centres-lists-a-galaxy-twice.md)

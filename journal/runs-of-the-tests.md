@@ -69,6 +69,12 @@ At 8102a176, the test of a leader's short absence failed. 87ae378f had the same 
 In a trial of the later fixes, seed 286 showed [a fault of the new routing](bugs/second-forwarder-kept-changing-its-route.md). Six seeds of `--file-faults` aborted there, before the referee had learnt to read a rotted order.
 At 43b167d3, one pool of `test_no_room_to_recompute.py` did not reach step 91 in 240 s. **The cause was not found.** We undid the two changes to the planning of room since the last pass, [one as a suspect](bug-old-size-of-a-resting-disk.md) and [one for another fault](bug-resume-skips-the-check-of-room.md). We ended the next two runs during their builds, for mistakes in a merge.
 
+## Release 0.8
+
+At 942c03a7, seed 1505 showed a leader's crash, and seed 1559 a false alarm of the referee of copies. The test of a replacement did not wait for it, since both runs have one name. Two more tests [were starved by their neighbours](a-gate-of-ten-minutes.md).
+At da3557df, the table of known answers lacked physics version 12, and two tests were starved. We ended its simulations unfinished.
+The pool that had not reached step 91 at 43b167d3 had probably met [an endless wait for room](bug-run-can-wait-for-room-for-ever.md), which can therefore still fail that test.
+
 ## The sanitizers
 
 At 87ae378f, a pool of four servers ran under every kind of client through seven faults, once with the thread sanitizer (708 s) and once with the address sanitizer (439 s). Neither made a report.
