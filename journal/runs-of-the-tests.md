@@ -73,6 +73,7 @@ At 43b167d3, one pool of `test_no_room_to_recompute.py` did not reach step 91 in
 
 At 942c03a7, seed 1505 showed a leader's crash, and seed 1559 a false alarm of the referee of copies. The test of a replacement did not wait for it, since both runs have one name. Two more tests [were starved by their neighbours](a-gate-of-ten-minutes.md).
 At da3557df, the table of known answers lacked physics version 12, and two tests were starved. We ended its simulations unfinished.
+At 826282f6, one test rightly found that an invitation could read the count of runs.
 The pool that had not reached step 91 at 43b167d3 had probably met [an endless wait for room](bug-run-can-wait-for-room-for-ever.md), which can therefore still fail that test.
 
 ## The sanitizers
