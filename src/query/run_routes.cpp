@@ -12,6 +12,22 @@ namespace {
 constexpr std::string_view kApiRoot = "/v1";
 constexpr std::string_view kRunPrefix = "/runs/{run}";
 
+// Only the catalog bears on a request that gives its step by number, and names its run.
+Currency currency_needed(const HttpRequest& request) {
+  return request.captures.contains("run") && request.captures.at("step") != "latest" ? Currency::catalog
+                                                                                     : Currency::steps;
+}
+
+// The pool may be between two leaders, which takes seconds, so the view is checked again and again meanwhile.
+void require_view_for_step(const PoolAccess& pool, const HttpRequest& request) {
+  const auto is_following = [&](const PoolView& view) { return pool.commands.is_following(view); };
+  for (ViewPtr view = pool.watch.view(); !is_following(*view);
+       view = pool.watch.wait(query_params::kViewCheckIsSharedFor, is_following)) {
+    if (pool.engine.check_view(*request.cancellation) >= currency_needed(request)) return;
+    if (!pool.commands.may_be_electing(*view)) return pool.commands.require_following();
+  }
+}
+
 // Throws a 503 unless the view is as fresh as the answer needs. A run's name is among the things that may have changed.
 void require_fresh_view(const PoolAccess& pool, Freshness freshness, const HttpRequest& request) {
   pool.watch.trusted_view();
@@ -24,6 +40,8 @@ void require_fresh_view(const PoolAccess& pool, Freshness freshness, const HttpR
     pool.commands.require_current();
   } else if (freshness == Freshness::following) {
     pool.commands.require_following();
+  } else if (freshness == Freshness::for_step) {
+    require_view_for_step(pool, request);
   }
 }
 

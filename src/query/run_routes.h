@@ -26,7 +26,10 @@ using RunHandler = std::function<HttpResponse(const PoolAccess&, const HttpReque
 // How well a server must know the pool to answer. If it does not, the answer is a 503.
 enum class Freshness {
   last_known,  // It has heard from a leader within kViewLasts. The answer may be that old.
-  following,   // It hears from a leader now. This is enough for what never changes, such as the particles of a step.
+  // It hears from a leader now, or a majority says that it has missed nothing that bears on the request's step
+  // (engine/view_check.h). This is enough to read that step.
+  for_step,
+  following,   // It hears from a leader now.
   current,     // It has all that was committed when the request arrived. The step `newest` always needs this.
 };
 

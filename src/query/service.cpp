@@ -249,7 +249,7 @@ std::vector<Route> QueryService::routes() {
       [&parts](auto& pool, auto& request) { return answer_history(pool, request, parts.signed_alerts()); },
       Freshness::last_known);
   add("GET", "/v1/steps", answer_step_list, Freshness::current);
-  add("GET", "/v1/steps/{step}", answer_step);
+  add("GET", "/v1/steps/{step}", answer_step, Freshness::for_step);
   const auto add_change = [&](const char* method, const char* pattern, auto answer) {
     add(method, pattern, [answer](const PoolAccess& pool, const HttpRequest& request) {
       request.budget->charge(query_params::kSecondsPerChange);
@@ -265,7 +265,7 @@ std::vector<Route> QueryService::routes() {
       "GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); },
       Freshness::current);
   add("GET", "/v1/steps/{step}/download",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::request, request); });
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::request, request); }, Freshness::for_step);
   add(
       "GET", "/v1/snapshots",
       [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); },
@@ -276,13 +276,13 @@ std::vector<Route> QueryService::routes() {
   }
 
   // Every GET that selects particles is also a POST, whose body is a list of IDs.
-  const auto add_selecting = [&](const std::string& pattern, Role role, const auto& handler) {
-    add_run_route(routes, parts.pool, {"GET", pattern, role}, Freshness::following, handler);
-    add_run_route(routes, parts.pool, {"POST", pattern, role, nullptr, kMaxIdBytes}, Freshness::following, handler);
+  const auto add_selecting = [&](const std::string& pattern, Role role, Freshness freshness, const auto& handler) {
+    add_run_route(routes, parts.pool, {"GET", pattern, role}, freshness, handler);
+    add_run_route(routes, parts.pool, {"POST", pattern, role, nullptr, kMaxIdBytes}, freshness, handler);
   };
   const auto add_question = [&](const std::string& name, Question question, Scope scope = Scope::pool,
                                 Role role = Role::researcher) {
-    add_selecting("/v1/steps/{step}/" + name, role, [&parts, question, scope](auto& pool, auto& request) {
+    add_selecting("/v1/steps/{step}/" + name, role, Freshness::for_step, [&parts, question, scope](auto& pool, auto& request) {
       return parts.answer(pool, question, scope, request);
     });
   };
@@ -294,14 +294,14 @@ std::vector<Route> QueryService::routes() {
   add_question("centres", ask_centres);
   add_question("bound", ask_bound);
   add("GET", "/v1/steps/{step}/groups",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_groups, Scope::pool, request); });
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_groups, Scope::pool, request); }, Freshness::for_step);
   add_question("nearest", ask_nearest, Scope::server);
   add("GET", "/v1/steps/{step}/rotation-curve",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); });
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); }, Freshness::for_step);
   add_question("field", ask_field);  // Its body is a list of points.
   add_question("expansion", ask_expansion);
   add_question("force-check", ask_force_check, Scope::server, Role::administrator);
-  add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
+  add_selecting("/v1/tracks", Role::researcher, Freshness::following, [&parts](auto& pool, auto& request) {
     return parts.metered(request, [&] { return answer_tracks(pool, parts.room, parts.track_pieces, request); });
   });
   if (!parts.series) return routes;

@@ -49,6 +49,7 @@ struct PoolView {
   SharedHistories histories;  // A majority has stored each of these commits.
   // Where a history ends in this server's own log, if that has commits which a majority may not have yet.
   std::map<RunId, Step> logged_ends;
+  std::shared_ptr<const pb::ClusterConfig> logged_config;  // The newest in that log. It may be null.
   // The last committed append that this view reflects: its epoch, and its number within that epoch.
   std::pair<uint64_t, uint64_t> last_append;
   RunId selected = 0;  // The default run (runs.h), unless `for_run` chose another.

@@ -56,6 +56,7 @@ void ViewPublisher::publish(Status status) {
   published_ = context_.now();
   if (!draft_.caught_up) draft_.config = metadata_.config();
   draft_.logged_ends = logged_ends();
+  draft_.logged_config = metadata_.config();
   draft_.leader = status.leader;
   if (status.plan) draft_.plan = std::move(status.plan);
   const Instant sure_at =

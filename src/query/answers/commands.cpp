@@ -16,7 +16,6 @@ constexpr Duration kReplyTime = 3s;
 constexpr Duration kStatusTime = 700ms;        // Better the local view than a long wait.
 constexpr Duration kAppendArrives = 1s;        // Far longer than it takes, unless this server is left out.
 constexpr Duration kTimeToElect = 4s;          // From a leader's last word to the next one's first, as a rule.
-constexpr Duration kLeaderIsHeardWithin = 1s;  // Several heartbeats.
 constexpr Duration kPromised = 35s;            // 30 s, and some for the answer to arrive.
 // A pin waits for a majority's disks, and for seconds while the pool recovers from a failure. So it is asked for before
 // it is needed. A visitor thinks for about 10 s between queries, and seldom for longer than a renewal is early. A
@@ -137,8 +136,10 @@ void Commands::require_following() {
 }
 
 bool Commands::is_following(const PoolView& view) const {
-  return view.leader != 0 && view.has_heard_within(kLeaderIsHeardWithin, watch_.now());
+  return view.leader != 0 && view.has_heard_within(query_params::kLeaderIsHeardWithin, watch_.now());
 }
+
+bool Commands::may_be_electing(const PoolView& view) const { return watch_.now() < view.last_heard + kTimeToElect; }
 
 RunId Commands::new_run_id() {
   const std::lock_guard lock(mutex_);

@@ -46,6 +46,8 @@ class Commands {
   void require_following();
   // Whether that would return at once. It does not block.
   bool is_following(const PoolView& view) const;
+  // Whether the last word of a leader is so recent that the next leader may be about to speak. It does not block.
+  bool may_be_electing(const PoolView& view) const;
   // A random ID for a run that a command is to add.
   RunId new_run_id();
 

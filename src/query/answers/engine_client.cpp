@@ -59,6 +59,13 @@ std::function<Value()> EngineClient::begin(const char* what, Cancellation& cance
   };
 }
 
+Currency EngineClient::check_view(Cancellation& cancellation) {
+  return await<Currency>("a check of its view", cancellation, [this](QueryCallback<Currency> done) {
+    engine_.check_view(std::move(done));
+    return net::Handle();
+  });
+}
+
 Step EngineClient::latest(RunId run, Cancellation& cancellation) {
   return await<Step>("a vote", cancellation, [this, run](QueryCallback<Step> done) {
     engine_.latest(run, std::move(done));

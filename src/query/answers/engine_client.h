@@ -24,6 +24,7 @@ class EngineClient {
   EngineClient(net::Endpoint& net, QueryEngine& engine, const ViewWatch& watch)
       : net_(net), clock_(net.overlay.clock()), engine_(engine), watch_(watch) {}
 
+  Currency check_view(Cancellation& cancellation);
   Step latest(RunId run, Cancellation& cancellation);
   void raise_latest(const StepKey& step, Cancellation& cancellation);
   StepMaps locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation);

@@ -10,7 +10,8 @@ QueryEngine::QueryEngine(net::Endpoint& net, Executor& executor, Store& store, c
       locator_(net, store, view_),
       latest_(net, view_, options.small_run_particles_per_server, query_params::kMaxLag,
               [this](RunId run) { publisher_.notice_demand(run); }),
-      publisher_(net, latest_, locator_, view_, options.hold) {}
+      publisher_(net, latest_, locator_, view_, options.hold),
+      view_check_(net, view_) {}
 
 void QueryEngine::update(ViewPtr view) {
   view_ = std::move(view);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "query/engine/publisher.h"
+#include "query/engine/view_check.h"
 #include "query/holder/holder.h"
 #include "query/params.h"
 
@@ -29,7 +30,8 @@ class QueryEngine {
   // To be given every view, as from NodeOptions::on_view.
   void update(ViewPtr view);
 
-  // latest.h, locator.h and scan.h say what these guarantee.
+  // view_check.h, latest.h, locator.h and scan.h say what these guarantee.
+  void check_view(QueryCallback<Currency> done) { view_check_.check(std::move(done)); }
   void latest(RunId run, QueryCallback<Step> done) { latest_.read(run, std::move(done)); }
   void raise_latest(const StepKey& step, QueryCallback<Step> done) { latest_.raise(step, std::move(done)); }
   void locate(const std::vector<StepKey>& steps, bool fresh, QueryCallback<StepMaps> done) {
@@ -50,6 +52,7 @@ class QueryEngine {
   Locator locator_;
   LatestRegister latest_;
   Publisher publisher_;
+  ViewCheck view_check_;
 };
 
 }  // namespace driftwell
