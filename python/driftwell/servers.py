@@ -373,6 +373,7 @@ class Servers:
         # As `auth`, and not as a header, which an entry in ~/.netrc would replace.
         def authorise(request: Any) -> Any:
             request.headers["Authorization"] = f"Bearer {self._token}"
+            request.headers["Prefer"] = "progress"  # A server that is at work then says so, and that ends a silence.
             return request
 
         # The time for connecting also limits each write. A file is written in pieces, and a string at once.

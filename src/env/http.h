@@ -1,6 +1,7 @@
 // Requests, responses and routes, free of sockets. platform/http/http_server.h serves them.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -46,6 +47,12 @@ class Cancellation {
   void cancel();
   void finish();
 
+  // The handler calls this while it works, or waits for something that has a deadline. Only then does the HTTP server
+  // give signs of life, so a client still leaves a server whose disk hangs.
+  void note_progress() { has_progressed_ = true; }
+  // Whether it has since the last call.
+  bool take_progress() { return has_progressed_.exchange(false); }
+
  private:
   enum class State { waiting, cancelled, finished };
 
@@ -53,6 +60,7 @@ class Cancellation {
 
   mutable std::mutex mutex_;
   State state_ = State::waiting;
+  std::atomic<bool> has_progressed_ = false;
   std::vector<std::function<void()>> callbacks_;
 };
 

@@ -190,7 +190,7 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share
   start(Queue::background, "background", kBackgroundNiceness);
   start(Queue::small_queries, "small queries", 0);
   start(Queue::wide_queries, "wide queries", kGatedNiceness);
-  start(Queue::bulk_queries, "bulk queries", kBackgroundNiceness);
+  start(Queue::bulk_queries, "bulk queries", kGatedNiceness);
   start(Queue::lookups, "lookups", 0);
   start(Queue::preparing, "preparing", 0);
   start(Queue::answering, "answering", kGatedNiceness);

@@ -29,8 +29,8 @@ enum class Freshness {
   // It hears from a leader now, or a majority says that it has missed nothing that bears on the request's step
   // (engine/view_check.h). This is enough to read that step.
   for_step,
-  following,   // It hears from a leader now.
-  current,     // It has all that was committed when the request arrived. The step `newest` always needs this.
+  following,  // It hears from a leader now.
+  current,    // It has all that was committed when the request arrived. The step `newest` always needs this.
 };
 
 // `route.pattern` is the form without the prefix. `pool` must outlive the routes. If something else in a

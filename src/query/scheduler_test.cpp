@@ -19,7 +19,7 @@ class SchedulerTest : public testing::Test {
                       .user = user,
                       .estimated_seconds = seconds,
                       .is_wanted = std::move(is_wanted),
-                      .run = [=] { return static_cast<uint64_t>(seconds / query_params::kSecondsPerByteSent); },
+                      .run = [=] { return static_cast<uint64_t>(seconds / price_of_sending(1)); },
                       .done = [this, user] { finished.push_back(user); }});
   }
 
@@ -160,6 +160,33 @@ TEST_F(SchedulerTest, ACrowdBorrowsForOverdueWorkAndTheShareHoldsInTheLongRun) {
   for (int user = 0; user < 500; ++user) submit(std::to_string(user), WorkClass::wide, 0.05);
   clock.run(18600ms);
   EXPECT_NEAR(scheduler.usage().seconds_from_run, 2 + query_params::kMaxDebtSeconds, 0.1);
+}
+
+TEST_F(SchedulerTest, AQueryOfManyPiecesIsHeldBackOnlyOnce) {
+  executor.is_computing = true;
+  for (const WorkClass work_class : {WorkClass::wide, WorkClass::bulk}) {
+    submit("mallory", work_class, 1);
+    clock.run(1s);
+    int pieces_left = 20;
+    const Instant asked = clock.now();
+    const std::function<void()> go_on = [&] {
+      if (--pieces_left == 0) return;
+      scheduler.submit(
+          {.work_class = work_class, .user = "ada", .asked = asked, .run = [] { return 0; }, .done = go_on});
+    };
+    go_on();
+    clock.run(1500ms);
+    ASSERT_EQ(pieces_left, 0);
+  }
+}
+
+TEST_F(SchedulerTest, ScansThatUseUpTheShareLeaveSomeForTheirAnswers) {
+  executor.is_computing = true;
+  for (int user = 0; user < 2000; ++user) submit(std::to_string(user), WorkClass::wide, 0.01);
+  clock.run(5s);
+  for (int answer = 0; answer < 20; ++answer) submit(fmt::format("answer {}", answer), WorkClass::answering, 0.01);
+  clock.run(10s);
+  EXPECT_EQ(std::ranges::count_if(finished, [](const std::string& user) { return user.starts_with("answer"); }), 20);
 }
 
 TEST_F(SchedulerTest, IndexingThatHasBegunBecomesUrgentWhenASmallQueryWaitsForIt) {

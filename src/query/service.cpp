@@ -130,22 +130,27 @@ struct QueryService::Parts {
   // Counts what an answer costs on the request's own thread, and holds a long body to the queries' share as it is sent.
   HttpResponse metered(const HttpRequest& request, const std::function<HttpResponse()>& make) {
     sweep_later();
+    const Instant asked = clock.now();
     const Duration before = client.thread_cpu_time();
     HttpResponse response;
     run_serially([&] { response = make(); });
     client.charge(WorkClass::answering, client.thread_cpu_time() - before,
                   response.shared_body ? response.shared_body->size() : 0);
     if (!response.stream) return response;
-    response.stream = [this, user = request.caller.name, stream = std::move(response.stream)](const BodySink& sink) {
+    response.stream = [this, asked, user = request.caller.name,
+                       stream = std::move(response.stream)](const BodySink& sink) {
       Duration charged = client.thread_cpu_time();
       uint64_t bytes = 0;
       const auto paced_sink = [&](ByteView piece) {
         sink(piece);
         if ((bytes += piece.size()) < kBytesPerTurn) return;
         const Duration spent = client.thread_cpu_time();
-        client.charge(WorkClass::bulk, spent - std::exchange(charged, spent), bytes);
-        client.compute(WorkClass::bulk, user,
-                       static_cast<double>(std::exchange(bytes, 0)) * query_params::kSecondsPerByteSent, [] {});
+        client.charge(WorkClass::bulk, spent - std::exchange(charged, spent), 0);
+        client.compute({.work_class = WorkClass::bulk,
+                        .user = user,
+                        .estimated_seconds = price_of_sending(bytes),
+                        .asked = asked,
+                        .run = [&] { return std::exchange(bytes, 0); }});
       };
       run_serially([&] { stream(paced_sink); });
     };
@@ -264,8 +269,10 @@ std::vector<Route> QueryService::routes() {
   add(
       "GET", "/v1/record", [&parts](auto& pool, auto& request) { return answer_record(pool, parts.digests, request); },
       Freshness::current);
-  add("GET", "/v1/steps/{step}/download",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::request, request); }, Freshness::for_step);
+  add(
+      "GET", "/v1/steps/{step}/download",
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_download, Scope::request, request); },
+      Freshness::for_step);
   add(
       "GET", "/v1/snapshots",
       [&parts](auto& pool, auto& request) { return parts.snapshots.answer_list(pool.view(), request); },
@@ -282,9 +289,9 @@ std::vector<Route> QueryService::routes() {
   };
   const auto add_question = [&](const std::string& name, Question question, Scope scope = Scope::pool,
                                 Role role = Role::researcher) {
-    add_selecting("/v1/steps/{step}/" + name, role, Freshness::for_step, [&parts, question, scope](auto& pool, auto& request) {
-      return parts.answer(pool, question, scope, request);
-    });
+    add_selecting(
+        "/v1/steps/{step}/" + name, role, Freshness::for_step,
+        [&parts, question, scope](auto& pool, auto& request) { return parts.answer(pool, question, scope, request); });
   };
   add_question("particles", ask_particles, Scope::server);
   add_question("sums", ask_sums);
@@ -293,11 +300,15 @@ std::vector<Route> QueryService::routes() {
   add_question("projection", ask_projection);
   add_question("centres", ask_centres);
   add_question("bound", ask_bound);
-  add("GET", "/v1/steps/{step}/groups",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_groups, Scope::pool, request); }, Freshness::for_step);
+  add(
+      "GET", "/v1/steps/{step}/groups",
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_groups, Scope::pool, request); },
+      Freshness::for_step);
   add_question("nearest", ask_nearest, Scope::server);
-  add("GET", "/v1/steps/{step}/rotation-curve",
-      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); }, Freshness::for_step);
+  add(
+      "GET", "/v1/steps/{step}/rotation-curve",
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); },
+      Freshness::for_step);
   add_question("field", ask_field);  // Its body is a list of points.
   add_question("expansion", ask_expansion);
   add_question("force-check", ask_force_check, Scope::server, Role::administrator);

@@ -53,8 +53,12 @@ void ViewWatch::sleep(Duration duration) const {
   if (stopping_.wait_for(duration)) throw stopping();
 }
 
-void ViewWatch::await(Latch& latch) const {
-  while (!latch.wait_for(std::chrono::milliseconds(500))) throw_if_stopped();
+void ViewWatch::await(Latch& latch, const Task& meanwhile) const {
+  while (true) {
+    if (meanwhile) meanwhile();
+    if (latch.wait_for(std::chrono::milliseconds(500))) return;
+    throw_if_stopped();
+  }
 }
 
 void ViewWatch::stop() {

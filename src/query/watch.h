@@ -29,7 +29,8 @@ class ViewWatch {
   ViewPtr wait(Duration longest, const std::function<bool(const PoolView&)>& ready) const;
   void sleep(Duration duration) const;
   // For a latch that the loop or a worker opens. Throws a 503 after `stop`, since those may have ended.
-  void await(Latch& latch) const;
+  // `meanwhile` is called at once, and then twice a second.
+  void await(Latch& latch, const Task& meanwhile = nullptr) const;
 
   void stop();
   void throw_if_stopped() const;

@@ -30,6 +30,14 @@ void Clients::ask_about(Host& host, RunRecord& run, uint64_t step) {
   ask(host, {&run, run_id_text(run.id()), std::to_string(step)}, [](const HttpResponse&) {});
 }
 
+int Clients::await_sums(Host& host, RunRecord& run, uint64_t step, Duration limit) {
+  const auto status = std::make_shared<int>(0);
+  ask(host, {&run, run_id_text(run.id()), std::to_string(step), "/sums"},
+      [status](const HttpResponse& response) { *status = response.status; });
+  world_.timeline.run(limit, [status] { return *status != 0; });
+  return *status;
+}
+
 // Those that are behind are preferred, and above all one that still believes that it leads. A paused server gets
 // requests too, and answers them from its old view when it wakes.
 Host* Clients::choose_host() {

@@ -209,6 +209,7 @@ BUGS = {
     "latest-from-one-server": [
         ("query/engine/latest.cpp", "return is_majority(", "return votes.servers_size() > 0 || is_majority("),
     ],
+    "view-checked-alone": [("query/run_routes.cpp", ">= currency_needed(request)", "<= Currency::steps || currency_needed(request) > Currency::unknown")],
     "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
@@ -286,6 +287,7 @@ FLAGS = {
     "grandparent-forgotten": "--staged deleted-ancestors",
     "full-server-cannot-vote": "--staged suddenly-full",
     "gone-from-an-old-view": "--staged replay-just-after-a-cut",
+    "view-checked-alone": "--staged no-leader",
     "latest-from-one-server": "--staged latest-across-a-cut",
     "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
     "one-machine-is-enough": "--staged removal-with-one-machine-here",

@@ -10,6 +10,7 @@
 #include "cluster/node.h"
 #include "dynamics/model.h"
 #include "proto/cluster.pb.h"
+#include "query/watch.h"
 #include "store/wire.h"
 #include "tests/sim/consensus_situations.h"
 #include "tests/sim/guest_situations.h"
@@ -1065,6 +1066,26 @@ class Stage : Actors {
     world.timeline.run(10s);
   }
 
+  // The leader dies, and no election can end, since no promise reaches a disk. A step can be read all the same, also
+  // where the leader owned slices of it. But a server that is then cut off cannot know what it has missed.
+  void ask_without_a_leader() {
+    advance(run_, 5);
+    const std::vector<Host*> others = followers(3);
+    const uint64_t step = run_.end() - 1;
+    for (Host* host : others) await("show the step everywhere", [&] { return has_shown(*host->view(), {step}); });
+    require(clients.await_sums(*others[2], run_, step, 5s) == 200, "a healthy pool does not answer");
+    world.timeline.run(1s);  // The step's pin reaches every server.
+
+    leader().crash();
+    for (Host& host : world.hosts) host.set_hang(Queue::metadata, Runtime::Hang::blocked);
+    world.timeline.run(1500ms);
+    require(clients.await_sums(*others[1], run_, step, 2s) == 200, "a query waits for a leader");
+    faults.isolate(*others[2]);
+    world.timeline.run(1500ms);
+    require(clients.await_sums(*others[2], run_, step, 10s) == 503, "a server that is cut off answers");
+    for (Host& host : world.hosts) host.set_hang(Queue::metadata, Runtime::Hang::none);
+  }
+
   // A server is cut off, and the others go on. Once one of them has given its latest step, it must give no older one.
   void ask_latest_across_a_cut() {
     advance(run_, 5);
@@ -1972,6 +1993,7 @@ const std::map<std::string, Situation>& situations() {
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
       {"replay-just-after-a-cut", {&Stage::replay_step_just_after_a_cut}},
+      {"no-leader", {&Stage::ask_without_a_leader, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"latest-across-a-cut", {.play = &Stage::ask_latest_across_a_cut, .serves_requests = false}},
       {"revoked-during-a-replay",
        {&Stage::revoke_during_replay, [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},

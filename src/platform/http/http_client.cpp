@@ -105,6 +105,7 @@ class Transfer {
       set(CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
       set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
     }
+    if (config_.sign_of_life) add_header("Prefer: progress");  // A server that is at work then breaks the silence.
     add_header("Content-Type:");  // libcurl would call a body a form. The list is now not empty, so it can grow later.
     set(CURLOPT_HTTPHEADER, headers_.get());
   }
@@ -219,7 +220,9 @@ class Transfer {
 
   static size_t on_header_line(char* data, size_t, size_t size, void* context) {
     const ByteView line(data, size);
-    bool& has_ended = static_cast<Transfer*>(context)->has_header_ended_;
+    Transfer& self = *static_cast<Transfer*>(context);
+    self.last_progress_ = SteadyClock::now();
+    bool& has_ended = self.has_header_ended_;
     has_ended = line == "\r\n" || line == "\n" || (has_ended && !line.starts_with("HTTP/"));
     return size;
   }

@@ -8,6 +8,7 @@
 #include <boost/beast/core/read_size.hpp>
 #include <boost/beast/http.hpp>
 
+#include "env/byte_price.h"
 #include "platform/http/body_pipe.h"
 #include "platform/http/request_target.h"
 #include "platform/trust/certificates.h"
@@ -30,6 +31,12 @@ constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 bool is_malformed_request(const boost::system::error_code& error) {
   return error.category() == make_error_code(http::error::bad_method).category();
+}
+
+// They are not sent unasked, since some proxies take any 100 for the answer, and some libraries allow only a few. It is
+// a 100 and not a 102 because Python's http.client skips no other status.
+bool wants_signs_of_life(const http::request_header<>& header) {
+  return header.version() >= 11 && http::token_list(header["Prefer"]).exists("progress");
 }
 
 bool peer_has_closed(int descriptor) {
@@ -149,6 +156,9 @@ struct HttpConnection::Exchange {
   CallerLimits::Reservation bytes_reservation;  // First for the request's body, and then for the answer's.
   size_t body_bytes_at_deadline = 0;            // How much of the body had come when the deadline was last set.
   bool keep_alive = false;
+  std::optional<SteadyTime> next_sign_of_life;  // Is set while the handler runs, if the client has asked for them.
+  bool is_giving_sign_of_life = false;
+  std::optional<HttpResponse> held_back;  // Until that sign has been written.
 
   HttpResponse response;
   http::response<http::buffer_body> message;
@@ -193,7 +203,7 @@ void HttpConnection::proceed(const Action& action) {
   std::optional<CpuStopwatch> stopwatch;
   if (!std::exchange(is_proceeding_, true)) stopwatch.emplace();
   const std::optional<std::string> account = exchange_->account;  // The step may end the request, or admit it.
-  const bool is_streaming = exchange_->response.source != nullptr;
+  const Expense expense = present_expense();
   try {
     action();
   } catch (const std::exception& failure) {
@@ -202,8 +212,8 @@ void HttpConnection::proceed(const Action& action) {
   }
   if (!stopwatch) return;
   is_proceeding_ = false;
-  if (is_streaming && !services_.meter.run_is_computing()) return;
-  services_.meter.charge(account.value_or(payer()), stopwatch->lap());
+  if (expense == Expense::transfer && !services_.meter.run_is_computing()) return;
+  services_.meter.charge(account.value_or(payer()), stopwatch->lap(), expense);
 }
 
 auto HttpConnection::then(void (HttpConnection::*method)(ErrorCode)) {
@@ -223,9 +233,13 @@ std::function<void(Value)> HttpConnection::from_any_thread(void (HttpConnection:
 
 const std::string& HttpConnection::payer() const { return exchange_->account ? *exchange_->account : address_account_; }
 
+Expense HttpConnection::present_expense() const {
+  return exchange_->response.source ? Expense::transfer : Expense::ordinary;
+}
+
 void HttpConnection::charge_for_sending(uint64_t bytes) {
   if (!services_.meter.run_is_computing()) return;
-  services_.meter.charge(payer(), static_cast<double>(bytes) * kSecondsPerByte);
+  services_.meter.charge(payer(), price_of_sending(bytes), present_expense());
 }
 
 void HttpConnection::after_debt(void (HttpConnection::*method)(), bool closes_if_late) {
@@ -233,7 +247,7 @@ void HttpConnection::after_debt(void (HttpConnection::*method)(), bool closes_if
   const auto call = [weak = weak_from_this()](void (HttpConnection::*next)()) {
     if (const auto self = weak.lock()) self->proceed([&] { ((*self).*next)(); });
   };
-  ClientMeter::Waiter waiter{.start = [=] { call(method); }};
+  ClientMeter::Waiter waiter{.start = [=] { call(method); }, .expense = present_expense()};
   if (closes_if_late) waiter.refuse = [=](double) { call(&HttpConnection::close); };
   services_.meter.enqueue(payer(), std::move(waiter));
 }
@@ -259,6 +273,9 @@ void HttpConnection::check() {
   if (exchange_->sender.still_valid && !exchange_->sender.still_valid()) return close();
   // The answer is still sent, since the client may have closed only its own direction.
   if (peer_has_closed(tcp_.socket().native_handle())) exchange_->cancellation->cancel();
+  const bool is_sign_due = SteadyClock::now() >= exchange_->next_sign_of_life.value_or(SteadyTime::max());
+  if (stage_ == Stage::handling && is_sign_due && exchange_->cancellation->take_progress())
+    proceed([this] { give_sign_of_life(); });
 }
 
 // The future becomes ready when the posted work is destroyed, whether or not it has run.
@@ -282,6 +299,7 @@ void HttpConnection::close() {
   tcp_.close();
   exchange_->cancellation->cancel();
   exchange_->response.source = nullptr;
+  exchange_->held_back.reset();
   exchange_->request_reservation = nullptr;
   exchange_->bytes_reservation = nullptr;
   exchange_->budget = nullptr;  // A handler that is still running has its own copy, and so keeps the turn.
@@ -465,6 +483,8 @@ void HttpConnection::wait_for_turn() {
 void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
   DW_CHECK(stage_ == Stage::waiting_for_turn);
   Exchange& exchange = *exchange_;
+  if (const std::chrono::duration<double> waited = SteadyClock::now() - exchange.started; waited > kCheckEvery)
+    spdlog::debug("Slow query: it waited {:.3f} s for its client's turn", waited.count());
   exchange.budget = std::move(budget);
   exchange.request.budget = exchange.budget;
   const uint64_t body_bytes = exchange.parser.content_length().value_or(0);
@@ -474,8 +494,7 @@ void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
     return send(as_refusal(error_response(refusal)));
   }
   const size_t header_bytes = exchange.parser.get().target().size();
-  services_.meter.charge(payer(),
-                         kSecondsPerRequest + static_cast<double>(header_bytes + body_bytes) * kSecondsPerByte);
+  services_.meter.charge(payer(), kSecondsPerRequest + price_of_sending(header_bytes + body_bytes));
   begin_body();
 }
 
@@ -520,6 +539,7 @@ void HttpConnection::handle() {
   stage_ = Stage::handling;
   exchange.keep_alive = exchange.parser.keep_alive();
   exchange.request.body = std::move(exchange.parser.get().body());
+  if (wants_signs_of_life(exchange.parser.get())) exchange.next_sign_of_life = exchange.started + kSignOfLifeEvery;
   const Route& route = *exchange.route;
   if (route.async_handler && !exchange.sender.covers_body) {
     return run_async_handler(route, std::move(exchange.request), make_responder());
@@ -561,6 +581,23 @@ void HttpConnection::start_job(std::function<void()> job) {
   }
 }
 
+void HttpConnection::give_sign_of_life() {
+  exchange_->next_sign_of_life.reset();
+  exchange_->is_giving_sign_of_life = true;
+  tcp_.expires_after(kPieceTime);
+  with_stream([&](auto& stream) {
+    asio::async_write(stream, asio::buffer(kContinue.data(), kContinue.size()),
+                      then(&HttpConnection::end_sign_of_life));
+  });
+}
+
+void HttpConnection::end_sign_of_life(ErrorCode error) {
+  if (error) return close();
+  exchange_->is_giving_sign_of_life = false;
+  exchange_->next_sign_of_life = SteadyClock::now() + kSignOfLifeEvery;
+  if (exchange_->held_back) send(*std::exchange(exchange_->held_back, std::nullopt));
+}
+
 // ---- The answer ----
 
 HttpResponse HttpConnection::as_refusal(HttpResponse response) const {
@@ -570,6 +607,10 @@ HttpResponse HttpConnection::as_refusal(HttpResponse response) const {
 
 void HttpConnection::send(HttpResponse response) {
   DW_CHECK(stage_ < Stage::sending);
+  if (exchange_->is_giving_sign_of_life) {
+    exchange_->held_back = std::move(response);
+    return;
+  }
   stage_ = Stage::sending;
   try {
     prepare(std::move(response));
@@ -655,6 +696,7 @@ void HttpConnection::send_piece() {
   Exchange& exchange = *exchange_;
   const ByteView part = exchange.unsent.substr(0, kPieceBytes);
   exchange.unsent.remove_prefix(part.size());
+  services_.meter.count_sent(part.size());
   auto& body = exchange.message.body();
   body.data = part.empty() ? nullptr : const_cast<char*>(part.data());  // Beast only reads it.
   body.size = part.size();

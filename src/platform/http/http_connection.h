@@ -37,7 +37,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   ~HttpConnection();
 
   void start();
-  // Cancels the request in progress if its client has gone, and closes if its credential has been revoked.
+  // Cancels the request in progress if its client has gone, and closes if its credential has been revoked. Otherwise
+  // gives a sign of life, if one is due.
   void check();
   void close();
 
@@ -66,6 +67,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   // The account that pays for the present work. It is empty for an operator's.
   const std::string& payer() const;
+  // The bucket that pays for it.
+  Expense present_expense() const;
   // Bytes are free while the step waits for other servers, so that downloads can use that time.
   void charge_for_sending(uint64_t bytes);
   // Proceeds with `method` once the payer is out of debt.
@@ -98,6 +101,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   Responder make_responder();
   BlockingJobs& jobs_of_caller();
   void start_job(std::function<void()> job);
+  void give_sign_of_life();
+  void end_sign_of_life(ErrorCode error);
 
   HttpResponse as_refusal(HttpResponse response) const;  // Adds the route's headers for a refusal.
   void send(HttpResponse response);

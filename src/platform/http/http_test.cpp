@@ -130,6 +130,7 @@ class Http : public testing::Test {
 
   void wait_for_cancellation(const HttpRequest& request, const Responder& respond) {
     ++waiting_;
+    if (request.parameters.contains("at_work")) request.cancellation->note_progress();
     request.cancellation->on_cancel([this, respond] {
       --waiting_;
       respond({});
@@ -186,6 +187,20 @@ TEST_F(Http, PassesCapturesParametersAndBody) {
   const Bytes body(kMaxBody, 'b');
   const HttpResponse response = client().request("POST", http_target("/v1/echo/hi", {{"a b", "1e+5,&"}}), body);
   EXPECT_TRUE(response.body == "vera hi " + body + "a b=1e+5,&");
+}
+
+TEST_F(Http, GivesSignsOfLifeOnlyIfAskedAndWhileTheHandlerIsAtWork) {
+  const auto wait = [&](const char* parameters, const char* header) {
+    return send(fmt::format("GET /v1/wait{} HTTP/1.1\r\nAuthorization: Bearer secret\r\n{}\r\n", parameters, header));
+  };
+  Socket stuck = wait("", "Prefer: progress\r\n"), not_asking = wait("?at_work", "");
+  wait_until([&] { return waiting_ == 2; });
+  Socket asking = wait("?at_work", "Prefer: progress\r\n");
+  EXPECT_EQ(start_of_answer(asking), "HTTP/1.1 100 Continue\r\n\r\n");
+  for (Socket* socket : {&stuck, &not_asking, &asking}) {
+    socket->shutdown(Socket::shutdown_send);  // Its handler then answers.
+    EXPECT_THAT(start_of_answer(*socket), StartsWith("HTTP/1.1 200"));
+  }
 }
 
 TEST_F(Http, KeepsThePlusOfAnExponent) {

@@ -1,6 +1,7 @@
 #include "platform/http/meter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "platform/http/params.h"
 
@@ -24,7 +25,7 @@ void ClientMeter::end_turn(const std::string& name, Time now) {
 void ClientMeter::charge(const std::string& name, double cpu_seconds, Time now, Expense expense) {
   if (is_run_idle(now)) return;
   Account& account = open(name, now);
-  (expense == Expense::search ? account.search_balance : account.balance) -= cpu_seconds;
+  account.balances[static_cast<size_t>(expense)] -= cpu_seconds;
   if (account.least_balance() < 0) debtors_ = std::max<size_t>(debtors_, 1);
 }
 
@@ -42,8 +43,7 @@ void ClientMeter::tick(Time now) {
   for (auto& [name, account] : accounts_) {
     refill(account, now);
     if (is_run_idle(now)) {
-      account.balance = std::max(account.balance, 0.0);
-      account.search_balance = std::max(account.search_balance, 0.0);
+      for (double& balance : account.balances) balance = std::max(balance, 0.0);
     }
     start_waiters(account);
     refuse_late_waiters(account, now);
@@ -63,7 +63,7 @@ double ClientMeter::rate() const {
 
 ClientMeter::Account& ClientMeter::open(const std::string& name, Time now) {
   const auto [entry, is_new] = accounts_.try_emplace(name);
-  if (is_new) entry->second = {.balance = kBurstSeconds, .search_balance = kBurstSeconds, .refilled = now};
+  if (is_new) entry->second = {.balances = {kBurstSeconds, kBurstSeconds, kBurstSeconds}, .refilled = now};
   refill(entry->second, now);
   return entry->second;
 }
@@ -71,11 +71,15 @@ ClientMeter::Account& ClientMeter::open(const std::string& name, Time now) {
 void ClientMeter::refill(Account& account, Time now) const {
   if (now <= account.refilled) return;
   const std::chrono::duration<double> elapsed = now - account.refilled;
-  // Each bucket gets half, and what does not fit into the other.
-  const double income = rate() * elapsed.count();
-  const double room = kBurstSeconds - account.balance, search_room = kBurstSeconds - account.search_balance;
-  account.balance = std::min(account.balance + std::max(income / 2, income - search_room), kBurstSeconds);
-  account.search_balance = std::min(account.search_balance + std::max(income / 2, income - room), kBurstSeconds);
+  // The buckets get equal parts, and what does not fit into one goes to the emptier ones.
+  std::array fullest_first{&account.balances[0], &account.balances[1], &account.balances[2]};
+  std::ranges::sort(fullest_first, [](const double* a, const double* b) { return *a > *b; });
+  double income = rate() * elapsed.count();
+  double buckets_left = fullest_first.size();
+  for (double* balance : fullest_first) {
+    const double filled = std::min(*balance + income / buckets_left--, kBurstSeconds);
+    income -= filled - std::exchange(*balance, filled);
+  }
   account.refilled = now;
 }
 
@@ -84,7 +88,7 @@ void ClientMeter::start_waiters(Account& account) {
   const auto may_start = [&](const auto& entry) {
     return account.balance_for(entry.second.expense) >= 0 && (!entry.second.needs_turn || account.turns < kMaxTurns);
   };
-  while (account.balance >= 0) {
+  while (account.balance_for(Expense::ordinary) >= 0) {
     const auto next = std::ranges::find_if(account.queue, may_start);
     if (next == account.queue.end()) return;
     const Waiter waiter = std::move(next->second);

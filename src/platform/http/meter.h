@@ -5,13 +5,14 @@
 // done for an account in debt waits in that account's queue, where it takes no thread and no CPU time. Only a few of an
 // account's requests are worked on at once, which bounds both the debt and the memory that they take.
 //
-// One search for systems can cost what an account earns in a minute. So searches are paid from a second bucket, whose
-// debt holds up only other searches. The two buckets share the account's income.
+// One search for systems can cost what an account earns in a minute, and so can the sending of one long answer. So each
+// of these has a bucket of its own, whose debt holds up only its like. The buckets share the account's income.
 //
 // Used on the server's thread. The caller passes the time in, and calls `tick` while `needs_ticks` says so.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <functional>
 #include <list>
@@ -21,7 +22,7 @@
 
 namespace driftwell {
 
-enum class Expense { ordinary, search };
+enum class Expense { ordinary, search, transfer };
 
 class ClientMeter {
  public:
@@ -55,14 +56,11 @@ class ClientMeter {
 
  private:
   struct Account {
-    // A search has ordinary costs too, such as those of its bytes, so it needs both buckets.
-    double balance_for(Expense expense) const {
-      return expense == Expense::search ? std::min(balance, search_balance) : balance;
-    }
-    double least_balance() const { return balance_for(Expense::search); }
+    // All work has ordinary costs too, so it needs that bucket as well as its own.
+    double balance_for(Expense expense) const { return std::min(balances[0], balances[static_cast<size_t>(expense)]); }
+    double least_balance() const { return std::ranges::min(balances); }
 
-    double balance = 0;
-    double search_balance = 0;
+    std::array<double, 3> balances{};  // By expense.
     Time refilled;
     size_t turns = 0;
     std::list<std::pair<Time, Waiter>> queue;  // With the time of arrival, oldest first.

@@ -99,6 +99,16 @@ TEST_F(MeterTest, TheDebtOfASearchHoldsUpOnlySearches) {
   EXPECT_EQ(started["search"], 1U);
 }
 
+TEST_F(MeterTest, ALongAnswerHoldsUpOnlyTheSendingOfLongAnswers) {
+  meter.charge("ada", kBurstSeconds + 0.2, now, Expense::transfer);
+  meter.enqueue("ada", {.start = [this] { ++started["piece"]; }, .expense = Expense::transfer}, now);
+  ask("ada");
+  EXPECT_EQ(started, (std::map<std::string, size_t>{{"ada", 1}}));
+  EXPECT_TRUE(meter.is_lightly_used("ada"));
+  run(4100ms);
+  EXPECT_EQ(started["piece"], 1U);
+}
+
 TEST_F(MeterTest, SearchesAndOtherRequestsShareOneIncome) {
   const std::function<void()> search = [&] {
     spent["searches"] += 0.03;

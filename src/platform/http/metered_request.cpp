@@ -3,6 +3,8 @@
 #include <ctime>
 #include <utility>
 
+#include "env/byte_price.h"
+
 namespace driftwell {
 
 using SteadyClock = std::chrono::steady_clock;
@@ -21,6 +23,9 @@ void RunningMeter::charge(const std::string& account, double cpu_seconds, Expens
 }
 
 void RunningMeter::tick() {
+  if (since_tick_) BytePrice::of_process().measured(bytes_sent_, since_tick_->lap());
+  since_tick_.emplace();
+  bytes_sent_ = 0;
   meter_.tick(look_at_run());
   tick_later();
 }
@@ -78,11 +83,10 @@ void MeteredRequest::end_turn() {
   if (has_turn_.exchange(false)) inbox_->post([&meter = meter_, account = account_] { meter.end_turn(account); });
 }
 
-void MeteredRequest::charge(double cpu_seconds) {
+void MeteredRequest::charge_as(Expense expense, double cpu_seconds) {
   if (account_.empty() || cpu_seconds == 0) return;
-  inbox_->post([&meter = meter_, account = account_, cpu_seconds, expense = expense_] {
-    meter.charge(account, cpu_seconds, expense);
-  });
+  inbox_->post(
+      [&meter = meter_, account = account_, cpu_seconds, expense] { meter.charge(account, cpu_seconds, expense); });
 }
 
 CallerLimits::Reservation MeteredRequest::count_answer(uint64_t bytes) {

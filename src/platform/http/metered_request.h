@@ -10,6 +10,18 @@
 
 namespace driftwell {
 
+// Measures the calling thread's CPU time.
+class CpuStopwatch {
+ public:
+  CpuStopwatch() { lap(); }
+
+  // The CPU seconds since the last lap.
+  double lap();
+
+ private:
+  double cpu_seconds_ = 0;
+};
+
 // Drives a ClientMeter with the real clock. Used on the server's thread, except for `run_is_computing`.
 class RunningMeter {
  public:
@@ -24,6 +36,8 @@ class RunningMeter {
   bool is_lightly_used(const std::string& account, Expense expense) const {
     return meter_.is_lightly_used(account, expense);
   }
+  // For the price of bytes, which each tick measures.
+  void count_sent(uint64_t bytes) { bytes_sent_ += bytes; }
   void tick();
   // Lets the server's thread run out of work.
   void stop();
@@ -36,20 +50,10 @@ class RunningMeter {
   ClientMeter meter_;
   const std::function<bool()> run_is_computing_;
   boost::asio::steady_timer timer_;
+  std::optional<CpuStopwatch> since_tick_;
+  uint64_t bytes_sent_ = 0;  // In that time.
   bool tick_due_ = false;
   bool stopped_ = false;
-};
-
-// Measures the calling thread's CPU time.
-class CpuStopwatch {
- public:
-  CpuStopwatch() { lap(); }
-
-  // The CPU seconds since the last lap.
-  double lap();
-
- private:
-  double cpu_seconds_ = 0;
 };
 
 // All methods may be called from any thread.
@@ -61,15 +65,19 @@ class MeteredRequest final : public RequestBudget {
   ~MeteredRequest() override;
 
   void reserve_answer(uint64_t bytes, const Cancellation& cancellation) override;
-  void charge(double cpu_seconds) override;
+  void charge(double cpu_seconds) override { charge_as(expense_, cpu_seconds); }
   void end_turn() override;
 
   // For a stream's work. A download may use all the time in which the step waits for other servers.
-  void charge_if_computing(double cpu_seconds) { charge(meter_.run_is_computing() ? cpu_seconds : 0); }
+  void charge_if_computing(double cpu_seconds) {
+    charge_as(Expense::transfer, meter_.run_is_computing() ? cpu_seconds : 0);
+  }
   // Counts the finished answer in place of what was reserved for it. Throws a 429 if it does not fit.
   CallerLimits::Reservation count_answer(uint64_t bytes);
 
  private:
+  void charge_as(Expense expense, double cpu_seconds);
+
   RunningMeter& meter_;  // It outlives the handlers' threads, and the inbox drops work once it has gone.
   const std::shared_ptr<HttpInbox> inbox_;
   const std::shared_ptr<CallerLimits> limits_;

@@ -19,6 +19,8 @@ constexpr auto kLingerTime = std::chrono::seconds(1);
 constexpr auto kAcceptPause = std::chrono::milliseconds(50);
 // How often requests in progress are checked for a client that has gone or a token that has been revoked.
 constexpr auto kCheckEvery = std::chrono::milliseconds(250);
+// A client that asks for signs of life gets one after each silence this long, while its answer is being made.
+constexpr auto kSignOfLifeEvery = std::chrono::seconds(2);
 // How long a thread for blocking handlers waits for another request. Starting one costs about 0.2 ms of CPU, which is
 // several times what a small request does.
 constexpr auto kThreadIdleTime = std::chrono::seconds(5);
@@ -71,8 +73,7 @@ constexpr auto kMeterTickEvery = std::chrono::milliseconds(20);
 // Even a server that gives queries no share of its CPU must answer about its status.
 constexpr double kMinCores = 0.02;
 // The work of the kernel, of TLS and of Asio cannot be timed for one connection, so it is charged at these prices.
-// Bytes cost what they do in query/params.h.
-constexpr double kSecondsPerByte = 10e-9;
+// The price of bytes is measured (env/byte_price.h).
 constexpr double kSecondsPerRequest = 30e-6;
 constexpr double kSecondsPerConnection = 100e-6;
 constexpr double kSecondsPerHandshake = 1e-3;

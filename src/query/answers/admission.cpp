@@ -1,5 +1,7 @@
 #include "query/answers/admission.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "query/answers/engine_client.h"
@@ -12,9 +14,11 @@ Admission::Ticket Admission::admit(const std::string& user, double cost, const C
   constexpr auto kCheckClientEvery = 100ms;
   std::unique_lock lock(mutex_);
   const auto claim = waiting_.insert(waiting_.end(), {user, std::min(cost, share_of_user_)});
-  for (Duration waited{}; waited < kAdmissionTime && !cancellation.cancelled(); waited += kCheckClientEvery) {
+  Duration waited{};
+  for (; waited < kAdmissionTime && !cancellation.cancelled(); waited += kCheckClientEvery) {
     if (changed_->wait_for(lock, kCheckClientEvery, [&] { return may_enter(*claim); })) break;
   }
+  if (waited > kSlowEnoughToLog) spdlog::debug("Slow query: it waited {:.3f} s to be admitted", seconds(waited));
   changed_->notify_all();
   if (!may_enter(*claim)) {
     waiting_.erase(claim);

@@ -13,10 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReplyTime = 3s;
-constexpr Duration kStatusTime = 700ms;        // Better the local view than a long wait.
-constexpr Duration kAppendArrives = 1s;        // Far longer than it takes, unless this server is left out.
-constexpr Duration kTimeToElect = 4s;          // From a leader's last word to the next one's first, as a rule.
-constexpr Duration kPromised = 35s;            // 30 s, and some for the answer to arrive.
+constexpr Duration kStatusTime = 700ms;  // Better the local view than a long wait.
+constexpr Duration kAppendArrives = 1s;  // Far longer than it takes, unless this server is left out.
+constexpr Duration kTimeToElect = 4s;    // From a leader's last word to the next one's first, as a rule.
+constexpr Duration kPromised = 35s;      // 30 s, and some for the answer to arrive.
 // A pin waits for a majority's disks, and for seconds while the pool recovers from a failure. So it is asked for before
 // it is needed. A visitor thinks for about 10 s between queries, and seldom for longer than a renewal is early. A
 // step's first pin comes later, since most recent steps that are asked about once are never asked about again.

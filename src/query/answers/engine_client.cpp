@@ -43,9 +43,9 @@ std::function<Value()> EngineClient::begin(const char* what, Cancellation& cance
   const std::shared_ptr<void> guard(nullptr, [is_waited_for, abandon](void*) {
     if (!*is_waited_for) abandon();
   });
-  return [this, call, guard, is_waited_for, what, began = clock_.now()] {
+  return [this, call, guard, is_waited_for, what, &cancellation, began = clock_.now()] {
     *is_waited_for = true;
-    watch_.await(call->over);
+    watch_.await(call->over, [&] { cancellation.note_progress(); });
     if (const Duration took = clock_.now() - began; took > query_params::kSlowEnoughToLog) {
       spdlog::debug("Slow query: it waited {:.3f} s for {}", seconds(took), what);
     }
@@ -154,7 +154,7 @@ net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTa
       });
 }
 
-void EngineClient::compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work) {
+void EngineClient::compute(QueryWork work) {
   // The work refers to the caller's stack, so it must not begin after the caller has given up, and must not be left.
   struct Turn {
     explicit Turn(Threads& threads) : over(threads) {}
@@ -162,21 +162,19 @@ void EngineClient::compute(WorkClass work_class, const std::string& user, double
     Latch over;
     std::mutex mutex;
     bool is_abandoned = false;
+    uint64_t bytes = 0;
     std::packaged_task<void()> task;
   };
   const auto turn = std::make_shared<Turn>(watch_.threads());
-  turn->task = std::packaged_task<void()>(work);
+  turn->task = std::packaged_task<void()>([&bytes = turn->bytes, run = std::move(work.run)] { bytes = run(); });
   std::future<void> future = turn->task.get_future();
-  const auto run = [turn]() -> uint64_t {
+  work.run = [turn] {
     const std::lock_guard lock(turn->mutex);
     if (!turn->is_abandoned) turn->task();
     turn->over.open();
-    return 0;
+    return turn->bytes;
   };
-  clock_.after({}, [=, this] {
-    engine_.scheduler().submit(
-        {.work_class = work_class, .user = user, .estimated_seconds = estimated_seconds, .run = run});
-  });
+  clock_.after({}, [this, work = std::move(work)] { engine_.scheduler().submit(work); });
   try {
     watch_.await(turn->over);
     future.get();

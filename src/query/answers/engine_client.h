@@ -40,8 +40,9 @@ class EngineClient {
   net::TreeResult ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout,
                       Duration max_silence_unconnected = net::CallOptions{}.max_silence_unconnected);
 
-  // Runs `work` when it is that user's turn, within the queries' share of this server. Rethrows what it throws.
-  void compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work);
+  // Runs the work when it is its user's turn, within the queries' share of this server. Its `run` may throw, and that
+  // is passed on.
+  void compute(QueryWork work);
   // Adds to that share's account what the calling thread has spent by itself. Does not block.
   void charge(WorkClass work_class, Duration cpu_time, uint64_t bytes_sent);
   Duration thread_cpu_time() const { return clock_.thread_cpu_time(); }

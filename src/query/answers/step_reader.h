@@ -182,6 +182,7 @@ class StepReader {
 
   PoolAccess pool_;
   Asker asker_;
+  Instant asked_ = pool_.watch.now();
   Purpose purpose_;
   bool answers_as_row_ = false;
   bool is_passing_ = false;

@@ -63,9 +63,17 @@ class TestEngines : public net::TestPool {
                    .config = config,
                    .caught_up = true,
                    .histories = {{SampleRun::kRun, history_}},
+                   .logged_config = config,
                    .selected = SampleRun::kRun,
                    .leader = id(0),
                    .plan = plan_};
+      hosts[i].engine.update(std::make_shared<PoolView>(views_[i]));
+    }
+  }
+  // The servers in [first, end) log a configuration, and nobody shows it yet.
+  void log(size_t first, size_t end, const pb::ClusterConfig& next) {
+    for (size_t i = first; i < end; ++i) {
+      views_[i].logged_config = std::make_shared<pb::ClusterConfig>(next);
       hosts[i].engine.update(std::make_shared<PoolView>(views_[i]));
     }
   }
@@ -75,6 +83,10 @@ class TestEngines : public net::TestPool {
   }
 
   // These let time pass until the engine answers, and are empty if it fails.
+  std::optional<Currency> check_view(size_t server) {
+    run(query_params::kLeaderIsHeardWithin);  // So that it shares no earlier check.
+    return await<Currency>([&](auto done) { hosts[server].engine.check_view(done); });
+  }
   std::optional<uint64_t> latest(size_t server) {
     const auto step = await<Step>([&](auto done) { hosts[server].engine.latest(SampleRun::kRun, done); });
     return step ? std::optional(step->value) : std::nullopt;

@@ -32,7 +32,8 @@ class Holder {
     std::string user;
     bool is_metered = true;
     bool is_published = false;
-    uint64_t salt = 0;  // Of the fixed sample.
+    std::optional<Instant> asked;  // If it is for a client.
+    uint64_t salt = 0;             // Of the fixed sample.
   };
   using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
 
