@@ -235,9 +235,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
 - [The debris of a heavier galaxy that a dense one tears up is in no group (open)](bug-debris-of-the-heaviest-is-in-no-group.md)
-- [`centres` can list a galaxy twice (open)](bug-centres-lists-a-galaxy-twice.md)
-- [A plain `centres` mixes a host's particles into an overlapping satellite's velocity (open)](bug-centres-mixes-velocities.md)
-- [A resting galaxy's velocity jumps, and `centres`, `bound` and `groups` disagree on it (open)](bug-resting-galaxys-velocity-jumps.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)

@@ -55,10 +55,31 @@ So overlapping systems of similar masses get an allowance of up to 35%, which we
 ## One velocity
 
 A nucleus of 200 particles has a mean velocity that is 8 km/s off. The whole galaxy's is exact at rest, but tens of km/s off after a passage. A fixed share in between fails on both sides.
-So the sphere grows while its mean agrees with those of all smaller ones. By our estimate a tolerance of two errors would stop 4% of quiet galaxies early, so it is 2.75. The price is that a real drift of up to about two errors goes unnoticed.
-A nucleus among coarse halo particles really wanders by more than its shot noise, and a tester (a model) saw the velocity of a lone galaxy jump between 0 and 9 km/s. Letting the inner tenth of the particles differ by 8% of their dispersion changed little, since all within 3 kpc moves.
-Such a floor for every sphere would hide a real drift of 10 km/s, so we left it out, and the guide says so. `centres` also sums a host's particles into its satellite's velocity, which was 90 km/s off for a dwarf in a disc. Summing only the peak's own galaxy is still to be tried.
-`centres` sums the shells in the round in which it measured densities anyway.
+So the sphere grows while its mean agrees with those of all smaller ones. `centres` sums the shells in the round in which it measured densities anyway.
+
+At first it stopped hard, at 2.75 errors of shot noise. But a nucleus among coarse halo particles really wanders by up to 3.4 such errors, and a tester (a model) saw the velocity of a lone galaxy jump between 0 and 13 km/s.
+A floor of some percent of the dispersion would hide a real drift of 10 km/s at any resolution. So the error of an inner sphere is now at least that of equipartition with the particles of the wider one, which falls as the resolution rises.
+The result is the mean over all tolerances from 3.5 to 5 errors, so it is continuous in the sums.
+
+We tried the rules in NumPy, on 12 to 17 steps of each run. These are rms errors in km/s. The truth is 0 for the three lone galaxies, of 20,000 and 100,000 particles. Otherwise it is the mean of a galaxy's own particles within 4 to 12 kpc, which is itself a few km/s off.
+
+| Rule | Lone galaxies | Host and satellite, 7:1 | Equal merger |
+|---|---|---|---|
+| A hard stop at 2.75 errors of shot noise | 2.5, 4.8, 1.1 | 6.6, 4.0 | 20.0, 10.9 |
+| Equipartition, and tolerances of 3 to 5 | 0.0 | 5.7, 5.3 | 13.6, 13.8 |
+| The same, with the error of the difference of two nested means | 0.0 | 3.4, 4.1 | 10.6, 12.4 |
+| That with tolerances of 3.5 to 5.5 | 0.0 | 3.9, 4.5 | 11.8, 13.6 |
+| That without going back one sphere at a stop | 0.0 | 6.2, 8.0 | 13.5, 14.8 |
+
+The second rule took the greater of the two spheres' errors, and so overlooked a halo that drifted at 60 km/s. Under the third, lone galaxies reached 3.0 errors, so the range begins at 3.5.
+A stricter second pass for galaxies that had proved to be disturbed stopped at wandering nuclei, and was worse.
+
+## Whose peak it is
+
+`centres` summed a host's particles into its satellite's velocity, which was 90 km/s off for a dwarf in a disc. It now sums only the label that makes the peak.
+The label with most of the nucleus's mass could be the host. So each particle counts by its depth in the sphere, less the mean depth of a uniform sphere, and a medium that is only spread through it counts for nothing.
+A remnant's peak is made by two labels. The second is added as far as it moves with the first, since half a remnant need not be at rest when the whole is.
+A label's sum has no reason to stop halfway to another galaxy, and so reads more. To pay for that, only the centres that will be listed are summed beyond their nuclei, where up to 16 more were.
 
 ## No errands
 

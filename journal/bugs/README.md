@@ -409,6 +409,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` listed a galaxy twice](centres-lists-a-galaxy-twice.md)
+- [A plain `centres` mixed a host's particles into an overlapping satellite's velocity](centres-mixes-velocities.md)
+- [A resting galaxy's velocity jumped, and `centres`, `bound` and `groups` disagreed on it](resting-galaxys-velocity-jumps.md)
 - [`centres` missed a diffuse satellite near its host's centre](centres-missed-a-diffuse-satellite.md)
 - [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
 - [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)

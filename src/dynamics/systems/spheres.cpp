@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numbers>
 #include <utility>
 
 #include "dynamics/density_peaks.h"
@@ -132,6 +134,8 @@ Sphere recentre(const Sphere& sphere, std::span<const Point> points, double comm
 }
 
 }  // namespace
+
+double Sphere::volume() const { return 4 * std::numbers::pi / 3 * radius * radius * radius; }
 
 bool Sphere::holds_a_peak() const { return stiffness > kMinStiffness + kNoiseInStiffness / std::sqrt(effective_count); }
 
@@ -276,6 +280,23 @@ Sphere SphereSettler::find_nucleus(const Sphere& start, double leeway) {
     best = smaller;
   }
   return best;
+}
+
+std::vector<size_t> labels_of_peak(const Sphere& sphere, std::span<const Point> within,
+                                   const std::function<size_t(uint64_t id)>& label_of) {
+  constexpr double kMeanDepth = 0.4;  // In a uniform sphere.
+  constexpr double kLeastPart = 0.1;  // Of the greatest.
+  std::map<size_t, double> excesses;
+  for (const Point& point : within) {
+    const double depth = 1 - squared_distance(point.position, sphere.centre) / (sphere.radius * sphere.radius);
+    if (point.mass > 0) excesses[label_of(point.id)] += point.mass * (depth - kMeanDepth);
+  }
+  std::vector<size_t> labels;
+  for (const auto& [label, excess] : excesses) labels.push_back(label);
+  std::ranges::stable_sort(labels, std::greater(), [&](size_t label) { return excesses[label]; });
+  while (labels.size() > 1 && excesses[labels.back()] <= kLeastPart * std::abs(excesses[labels.front()]))
+    labels.pop_back();
+  return labels;
 }
 
 Sphere nucleus_of(std::vector<Point> points, const Vector& start, double least_radius) {

@@ -18,6 +18,7 @@ struct Point {
   Vector position;
   double mass;  // That it stands for.
   double own_mass;
+  uint64_t id = 0;
 };
 
 struct Sphere {
@@ -29,6 +30,7 @@ struct Sphere {
   double stiffness = 0;
   double effective_count = 0;  // So many equal particles would have the same noise.
 
+  double volume() const;
   bool holds_a_peak() const;
 };
 
@@ -63,6 +65,9 @@ class SphereSettler {
   // `leeway`.
   Sphere find_nucleus(const Sphere& start, double leeway);
 
+  // From the densest sample that covers it. Draws nothing.
+  std::vector<Point> points_within(const Sphere& sphere) const;
+
  private:
   Sphere move_once(const Sphere& sphere) const;
   bool is_held_by_a_body(const Sphere& sphere) const;
@@ -70,7 +75,6 @@ class SphereSettler {
   Sphere settle(const Vector& start, double radius);
   const CubeSample& densest_covering(const Vector& centre, double reach) const;
   std::vector<Point> points_within(const CubeSample& sample, const Vector& centre, double radius) const;
-  std::vector<Point> points_within(const Sphere& sphere) const;
 
   std::vector<CubeSample> samples_;  // The first covers everything.
   const std::vector<Point> rare_;
@@ -79,6 +83,11 @@ class SphereSettler {
   const Runner run_;
   const Draw draw_;
 };
+
+// The labels whose points make the peak in a sphere, the greatest part first. A label that is only spread through the
+// sphere is not among them, however much of the mass it has. There is one unless the points have no mass.
+std::vector<size_t> labels_of_peak(const Sphere& sphere, std::span<const Point> within,
+                                   const std::function<size_t(uint64_t id)>& label_of);
 
 // The nucleus of a system that has these points, and whose middle is roughly at `start`.
 Sphere nucleus_of(std::vector<Point> points, const Vector& start, double least_radius);

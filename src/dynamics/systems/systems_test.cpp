@@ -101,7 +101,7 @@ Shells shells_that_drift(size_t from_shell, double drift) {
     ShellSums& motion = shells[shell][1];
     for (size_t i = 0; i < size_t{200} << 2 * shell; ++i) {
       const Vector velocity{normal(random) + (shell >= from_shell ? drift : 0), normal(random), normal(random)};
-      motion.mass = ++motion.count;
+      motion.mass = motion.population = ++motion.count;
       for (int axis = 0; axis < 3; ++axis) motion.momentum[axis] += velocity[axis];
       motion.mass_times_squared_speed += squared_distance(velocity, {});
     }
@@ -113,6 +113,27 @@ TEST(Velocity, IsThatOfAllThatMovesWithTheNucleus) {
   EXPECT_LT(distance(velocity_of(shells_that_drift(0, 40)), {40, 0, 0}), 0.7);  // The nucleus alone errs by 12.
   EXPECT_LT(distance(velocity_of(shells_that_drift(5, 40)), {}), 3);
   EXPECT_TRUE(std::isnan(velocity_of({})[0]));
+}
+
+TEST(Velocity, IsContinuous) {
+  Shells shells = shells_that_drift(0, 0);
+  Vector last = velocity_of(shells);
+  for (int step = 0; step < 400; ++step) {  // The halo's drift grows to 40.
+    for (size_t shell = 3; shell < 6; ++shell) {
+      ShellSums& motion = shells[shell][1];
+      motion.mass_times_squared_speed += 0.2 * motion.momentum[0] + 0.01 * motion.mass;
+      motion.momentum[0] += 0.1 * motion.mass;
+    }
+    const Vector now = velocity_of(shells);
+    ASSERT_LT(distance(now, last), 1) << step;
+    last = now;
+  }
+  EXPECT_LT(distance(last, {}), 7);
+}
+
+TEST(Velocity, CountsOnlyTheSourcesThatMoveWithTheFirst) {
+  const std::vector sources{shells_that_drift(0, 0), shells_that_drift(0, 10), shells_that_drift(0, 300)};
+  EXPECT_LT(distance(velocity_of(merged(sources)), {5, 0, 0}), 0.7);
 }
 
 }  // namespace

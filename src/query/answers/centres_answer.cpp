@@ -32,7 +32,7 @@ std::vector<Point> points_of(const Grid& grid, const Particles& particles, const
   for (size_t i = 0; i < particles.size(); ++i) {
     if ((types >> particles.type[i] & 1) == 0) continue;
     const double mass = particles.mass[i] / chance_of_keeping(selection, share, particles.mass[i]);
-    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, mass, particles.mass[i]});
+    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, mass, particles.mass[i], particles.id[i]});
   }
   return points;
 }
@@ -46,7 +46,28 @@ std::vector<DensityPeak> significant_peaks(const PeakSurvey& survey) {
   return peaks;
 }
 
-std::vector<Sphere> find_nuclei(StepReader& reader, const PeakSurvey& survey, std::span<const DensityPeak> peaks) {
+// A sphere, with a sample of what it holds.
+struct Sighting {
+  Sphere sphere;
+  std::vector<Point> points;
+
+  double rough_density() const {
+    double mass = 0;
+    for (const Point& point : points) mass += point.mass;
+    return mass / sphere.volume();
+  }
+  std::vector<size_t> makers(const Labels& labels) const {
+    return labels_of_peak(sphere, points, [&](uint64_t id) { return labels.of(id); });
+  }
+};
+
+struct Sightings {
+  std::vector<Sighting> nuclei;
+  std::vector<Sighting> peaks;  // One for each.
+};
+
+// Settles on the first `count` peaks.
+Sightings find_nuclei(StepReader& reader, const PeakSurvey& survey, std::span<const DensityPeak> peaks, size_t count) {
   const Grid& grid = reader.physics().grid;
   pb::Selection common = survey.selection;
   common.set_types(survey.common_types);
@@ -62,51 +83,122 @@ std::vector<Sphere> find_nuclei(StepReader& reader, const PeakSurvey& survey, st
   const double least_radius = kMinRadiusInSoftenings * survey.softening;
   SphereSettler settler(
       {.share = survey.share, .points = points}, rare, least_radius,
-      [&](size_t count, const auto& work) { reader.compute(count, work); }, draw);
-  std::vector<Sphere> spheres;
-  for (const DensityPeak& peak : peaks)
-    spheres.push_back({peak.centre, std::max(kStartInRadii * peak.radius, least_radius)});
-  settler.draw_about(spheres);
-  for (size_t i = 0; i < peaks.size(); ++i) spheres[i] = settler.find_nucleus(spheres[i], peaks[i].saddle_distance);
-  points.insert(points.end(), rare.begin(), rare.end());
-  reader.compute(points.size(), [&] { add_lone_bodies(std::move(points), least_radius, spheres); });
-  return spheres;
-}
-
-// Beyond halfway to a heavier peak, few particles are a system's own. So no particle is summed for many systems.
-Surroundings surroundings_of(const Sphere& nucleus, std::span<const DensityPeak> peaks) {
-  const auto distance_to = [&](const DensityPeak& peak) { return distance(peak.centre, nucleus.centre); };
-  const double own_mass = std::ranges::min_element(peaks, {}, distance_to)->mass;
-  Surroundings surroundings{nucleus};
-  for (const DensityPeak& peak : peaks) {
-    if (peak.mass > own_mass) surroundings.reach = std::min(surroundings.reach, distance_to(peak) / 2);
-  }
-  return surroundings;
-}
-
-void add_unless_known(const Place& place, std::vector<Place>& centres) {
-  const auto is_same = [&](const Place& other) {
-    return distance(place.middle.position, other.middle.position) < std::min(place.radius, other.radius);
+      [&](size_t items, const auto& work) { reader.compute(items, work); }, draw);
+  const auto about = [&](const DensityPeak& peak) {
+    return Sphere{peak.centre, std::max(kStartInRadii * peak.radius, least_radius)};
   };
-  if (std::ranges::none_of(centres, is_same)) centres.push_back(place);
+  std::vector<Sphere> spheres;
+  for (const DensityPeak& peak : peaks.first(std::min(count, peaks.size()))) spheres.push_back(about(peak));
+  settler.draw_about(spheres);
+  for (size_t i = 0; i < spheres.size(); ++i) spheres[i] = settler.find_nucleus(spheres[i], peaks[i].saddle_distance);
+  points.insert(points.end(), rare.begin(), rare.end());
+  Sightings seen;
+  reader.compute(points.size(), [&] {
+    add_lone_bodies(std::move(points), least_radius, spheres);
+    for (const Sphere& sphere : spheres) seen.nuclei.push_back({sphere, settler.points_within(sphere)});
+    for (const DensityPeak& peak : peaks) seen.peaks.push_back({about(peak), settler.points_within(about(peak))});
+  });
+  return seen;
+}
+
+// A small galaxy may show in its nucleus alone.
+Labels labels_among(const PeakSurvey& survey, std::span<const Sighting> nuclei, std::span<const IdRange> named) {
+  std::vector<uint64_t> ids = survey.sample.id;
+  for (const Sighting& nucleus : nuclei) {
+    for (const Point& point : nucleus.points) ids.push_back(point.id);
+  }
+  return {named, galaxies_among(ids)};
+}
+
+struct Centre {
+  Place place;
+  std::vector<size_t> makers;  // The labels that make its peak.
+  bool has_velocity = false;
+};
+
+// Beyond halfway to a heavier peak of the same label, few of that label's particles are a system's own.
+double reach_of(const Centre& centre, std::span<const DensityPeak> peaks, std::span<const std::vector<size_t>> makers) {
+  const auto distance_to = [&](const DensityPeak& peak) { return distance(peak.centre, centre.place.middle.position); };
+  const double own_mass = std::ranges::min_element(peaks, {}, distance_to)->mass;
+  double reach = INFINITY;
+  for (size_t i = 0; i < peaks.size(); ++i) {
+    const bool is_foreign =
+        !makers[i].empty() && !centre.makers.empty() && std::ranges::count(makers[i], centre.makers.front()) == 0;
+    if (peaks[i].mass > own_mass && !is_foreign) reach = std::min(reach, distance_to(peaks[i]) / 2);
+  }
+  return reach;
+}
+
+// Two centres are one if each lies in the other's sphere.
+bool is_known(const Place& place, std::span<const Centre> centres) {
+  return std::ranges::any_of(centres, [&](const Centre& other) {
+    return distance(place.middle.position, other.place.middle.position) < std::min(place.radius, other.place.radius);
+  });
+}
+
+// The densest so many. A sum that reaches far reads much, so only those are summed that their samples show to be
+// densest. Another round is needed only if the exact densities of the others prove that wrong.
+std::vector<Centre> measure_densest(StepReader& reader, const pb::Selection& selection, double count,
+                                    std::span<const DensityPeak> peaks, const Sightings& seen, const Labels& labels,
+                                    size_t most) {
+  std::vector<std::vector<size_t>> makers;
+  for (const Sighting& peak : seen.peaks) makers.push_back(peak.makers(labels));
+  std::vector<Centre> centres;
+  for (const Sighting& nucleus : seen.nuclei) {
+    const Place rough{{nucleus.sphere.centre}, nucleus.sphere.radius, nucleus.rough_density()};
+    if (!is_known(rough, centres)) centres.push_back({rough, nucleus.makers(labels)});
+  }
+  const auto sort = [&] {
+    std::ranges::stable_sort(centres, std::greater(), [](const Centre& centre) { return centre.place.density; });
+  };
+  sort();
+  for (const bool is_first_round : {true, false}) {
+    std::vector<Centre*> measured;
+    std::vector<Surroundings> surroundings;
+    for (size_t rank = 0; rank < centres.size(); ++rank) {
+      Centre& centre = centres[rank];
+      if (centre.has_velocity || (rank >= most && !is_first_round)) continue;
+      measured.push_back(&centre);
+      Surroundings& around = surroundings.emplace_back(Sphere{centre.place.middle.position, centre.place.radius}, 0.0);
+      if (rank >= most) continue;
+      centre.has_velocity = true;
+      around.reach = reach_of(centre, peaks, makers);
+      if (!centre.makers.empty()) around.sources.clear();
+      for (const size_t label : centre.makers) around.sources.push_back(labels.ranges_of(label));
+    }
+    if (measured.empty()) break;
+    const std::vector<Place> places = measure_places(reader, selection, count, surroundings);
+    for (size_t i = 0; i < places.size(); ++i) measured[i]->place = places[i];
+    sort();
+  }
+  centres.resize(std::min(most, centres.size()));
+  return centres;
 }
 
 // Whether a sample of one label is densest at a centre, or too small to tell.
-bool is_at_a_centre(std::vector<Body> sampled, std::span<const Place> centres) {
+bool is_at_a_centre(std::vector<Body> sampled, std::span<const Centre> centres) {
   constexpr size_t kInnermost = 64;
   if (sampled.size() < kFewestInASystem) return true;
   for (const size_t fewest = std::min(kInnermost, sampled.size() / 2); sampled.size() > fewest;)
     sampled = nearest_of(sampled, median_of(sampled).position, std::max(fewest, sampled.size() / 2));
   const Core core = core_of(sampled);
-  return std::ranges::any_of(centres, [&](const Place& centre) {
-    return distance(centre.middle.position, core.middle.position) < core.radius;
+  return std::ranges::any_of(centres, [&](const Centre& centre) {
+    return distance(centre.place.middle.position, core.middle.position) < core.radius;
   });
 }
 
-// Takes one round of scans, and none if each label has a centre already.
-void add_diffuse_systems(StepReader& reader, const PeakSurvey& survey, std::span<const IdRange> named,
-                         std::vector<Place>& centres) {
-  const Labels labels(named, galaxies_among(survey.sample.id));
+// Whether the middle of a label is one of its own peaks. Two samples of a flat core give spheres of unlike sizes, and
+// neither is more exact than the larger.
+bool is_own_peak(const Place& place, size_t label, std::span<const Centre> centres) {
+  return std::ranges::any_of(centres, [&](const Centre& peak) {
+    return std::ranges::count(peak.makers, label) > 0 &&
+           distance(place.middle.position, peak.place.middle.position) < std::max(place.radius, peak.place.radius);
+  });
+}
+
+// Takes up to two rounds of scans, and none if each label has a centre already.
+void add_diffuse_systems(StepReader& reader, const pb::Selection& selection, double count, const PeakSurvey& survey,
+                         const Labels& labels, std::vector<Centre>& centres) {
   if (labels.size() == 1) return;
   std::vector<std::vector<Body>> sampled(labels.size());
   std::vector<size_t> missing;
@@ -128,15 +220,26 @@ void add_diffuse_systems(StepReader& reader, const PeakSurvey& survey, std::span
   if (selections.empty()) return;
   const std::vector<Particles> drawn = reader.pick_each(selections);
   auto part = drawn.begin();
+  std::vector<size_t> sampled_only;  // The added centres whose velocities the pool can give better.
+  std::vector<Surroundings> surroundings;
   for (const size_t label : missing) {
     Sample own;
     for (size_t ranges = labels.ranges_of(label).size(); ranges > 0; --ranges) own.particles.append(*part++);
     for (double& mass : own.particles.mass)
       mass *= own.stands_for.emplace_back(1 / chance_of_keeping(survey.selection, share_of(label), mass));
     const BoundSystem bound = unbind_about_nucleus(reader.physics(), own.particles, {}, runner_of(reader));
-    if (!is_at_a_centre(bodies_of(reader.physics(), bound.members), centres))
-      centres.push_back(place_of(reader, own.where(own.among(bound.members)), bound.nucleus));
+    if (is_at_a_centre(bodies_of(reader.physics(), bound.members), centres)) continue;
+    const Place place = place_of(reader, own.where(own.among(bound.members)), bound.nucleus);
+    if (is_known(place, centres) || is_own_peak(place, label, centres)) continue;
+    if (share_of(label) < 1) {
+      sampled_only.push_back(centres.size());
+      surroundings.push_back({{place.middle.position, place.radius}, INFINITY, {labels.ranges_of(label)}});
+    }
+    centres.push_back({place, {label}, true});
   }
+  if (surroundings.empty()) return;
+  const std::vector<Place> summed = measure_places(reader, selection, count, surroundings);
+  for (size_t i = 0; i < summed.size(); ++i) centres[sampled_only[i]].place.middle = summed[i].middle;
 }
 
 std::vector<Place> find_centres(StepReader& reader, const pb::Selection& selection, const Cells& types,
@@ -144,19 +247,17 @@ std::vector<Place> find_centres(StepReader& reader, const pb::Selection& selecti
   const PeakSurvey survey = survey_peaks(reader, selection, types, kSample);
   const std::vector<DensityPeak> peaks = significant_peaks(survey);
   if (peaks.empty()) return {};
-  std::vector<Surroundings> surroundings;
-  for (const Sphere& nucleus :
-       find_nuclei(reader, survey, std::span(peaks).first(std::min(peaks.size(), most + kSparePeaks))))
-    surroundings.push_back(surroundings_of(nucleus, peaks));
+  const Sightings seen = find_nuclei(reader, survey, peaks, most + kSparePeaks);
+  const Labels labels = labels_among(survey, seen.nuclei, named);
   const std::vector<uint64_t> counts = types.counts();
-  std::vector<Place> centres;
-  for (const Place& place :
-       measure_places(reader, selection, std::accumulate(counts.begin(), counts.end(), 0.0), surroundings))
-    add_unless_known(place, centres);
-  if (centres.size() < most) add_diffuse_systems(reader, survey, named, centres);
-  std::ranges::stable_sort(centres, std::greater(), &Place::density);
-  centres.resize(std::min(most, centres.size()));
-  return centres;
+  const double count = std::accumulate(counts.begin(), counts.end(), 0.0);
+  std::vector<Centre> centres = measure_densest(reader, selection, count, peaks, seen, labels, most);
+  if (centres.size() < most) add_diffuse_systems(reader, selection, count, survey, labels, centres);
+  std::vector<Place> places;
+  for (const Centre& centre : centres) places.push_back(centre.place);
+  std::ranges::stable_sort(places, std::greater(), &Place::density);
+  places.resize(std::min(most, places.size()));
+  return places;
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "query/groups/places.h"
 
-#include <numbers>
-
 #include "dynamics/systems/velocity.h"
 
 namespace driftwell {
@@ -10,11 +8,10 @@ namespace {
 // Outside a nucleus, a sample of this size is summed. It gives the velocity of a galaxy like ours to about 0.4 km/s.
 constexpr double kSampleForVelocity = 250'000;
 
-Place place_from(const Sphere& nucleus, const Shells& shells) {
+Place place_from(const Sphere& nucleus, const Vector& velocity, const Shell& innermost) {
   double mass = 0;
-  for (const ShellSums& motion : shells.front()) mass += motion.mass;
-  const double volume = 4 * std::numbers::pi / 3 * nucleus.radius * nucleus.radius * nucleus.radius;
-  return {{nucleus.centre, velocity_of(shells)}, nucleus.radius, mass / volume};
+  for (const ShellSums& motion : innermost) mass += motion.mass;
+  return {{nucleus.centre, velocity}, nucleus.radius, mass / nucleus.volume()};
 }
 
 pb::Binning binning_of_motions(const Vector& centre, const pb::Binning::Axis& radii) {
@@ -44,7 +41,8 @@ Place place_of(const StepReader& reader, const Sample& members, const Vector& st
       softening = std::min(softening, body.softening);
     }
     const Sphere nucleus = nucleus_of(std::move(points), start, kMinRadiusInSoftenings * softening);
-    place = place_from(nucleus, shells_of(physics, members.particles, nucleus.centre, nucleus.radius));
+    const Shells shells = shells_of(physics, members.particles, members.stands_for, nucleus.centre, nucleus.radius);
+    place = place_from(nucleus, velocity_of(shells), shells.front());
   });
   return place;
 }
@@ -52,44 +50,56 @@ Place place_of(const StepReader& reader, const Sample& members, const Vector& st
 std::vector<Place> measure_places(StepReader& reader, const pb::Selection& selection, double count,
                                   std::span<const Surroundings> surroundings) {
   struct Scan {
-    size_t place = 0;
-    size_t first_shell = 0;
+    Shell* first = nullptr;  // Its sums are added to this shell and the next ones.
     double share = 1;
   };
   std::vector<Scan> scans;
   std::vector<pb::Selection> cubes;
   std::vector<pb::Binning> binnings;
-  const auto add = [&](const Scan& scan, const pb::Binning::Axis& radii) {
-    const Vector& centre = surroundings[scan.place].nucleus.centre;
-    scans.push_back(scan);
-    thin(cubes.emplace_back(within_cube(selection, centre, radii.high())), scan.share);
-    binnings.push_back(binning_of_motions(centre, radii));
-  };
+  std::vector<std::vector<Shells>> of_sources(surroundings.size());
+  std::vector<Shell> of_all(surroundings.size());
+  const auto has_all = [&](size_t place) { return surroundings[place].sources == Surroundings{}.sources; };
   for (size_t place = 0; place < surroundings.size(); ++place) {
-    const auto& [nucleus, reach] = surroundings[place];
-    add({place}, make_axis(pb::QUANTITY_R, 1, 0, nucleus.radius));
-    const int shells = std::clamp(std::ilogb(reach / nucleus.radius), 0, int{kShells} - 1);
-    if (shells == 0) continue;
-    add({place, 1, std::min(kSampleForVelocity / count, 1.0)},
-        make_axis(pb::QUANTITY_R, shells, nucleus.radius, std::ldexp(nucleus.radius, shells), /*logarithmic=*/true));
+    const Sphere& nucleus = surroundings[place].nucleus;
+    const auto add = [&](const Scan& scan, const IdRange& ids, const pb::Binning::Axis& radii) {
+      scans.push_back(scan);
+      thin(cubes.emplace_back(within_cube(with_ids(selection, ids), nucleus.centre, radii.high())), scan.share);
+      binnings.push_back(binning_of_motions(nucleus.centre, radii));
+    };
+    const pb::Binning::Axis inside = make_axis(pb::QUANTITY_R, 1, 0, nucleus.radius);
+    const int outer = std::clamp(std::ilogb(surroundings[place].reach / nucleus.radius), 0, int{kShells} - 1);
+    if (!has_all(place)) add({&of_all[place]}, {}, inside);
+    of_sources[place].resize(surroundings[place].sources.size());
+    for (size_t source = 0; source < of_sources[place].size(); ++source) {
+      Shells& shells = of_sources[place][source];
+      for (const IdRange& ids : surroundings[place].sources[source]) {
+        add({shells.data()}, ids, inside);
+        if (outer == 0) continue;
+        add({&shells[1], std::min(kSampleForVelocity / count, 1.0)}, ids,
+            make_axis(pb::QUANTITY_R, outer, nucleus.radius, std::ldexp(nucleus.radius, outer), /*logarithmic=*/true));
+      }
+    }
   }
 
   std::vector<Sums> sums = reader.bin_each(cubes, binnings);
-  std::vector<Shells> shells(surroundings.size());
   for (size_t k = 0; k < scans.size(); ++k) {
-    const auto [place, first_shell, share] = scans[k];
     const Cells cells(binnings[k], reader.physics().grid, std::move(sums[k]));
     for (size_t cell = 0; cell < size_t{binnings[k].axes(0).bins()} * kTypes; ++cell) {
-      shells[place][first_shell + cell / kTypes][cell % kTypes] = {
-          static_cast<double>(cells.count(cell)),
-          cells.mass(cell) / share,
-          {cells.moment(cell, 0) / share, cells.moment(cell, 1) / share, cells.moment(cell, 2) / share},
-          cells.moment(cell, 3) / share};
+      const auto summed = static_cast<double>(cells.count(cell));
+      scans[k].first[cell / kTypes][cell % kTypes].add(
+          {summed,
+           summed,
+           cells.mass(cell),
+           {cells.moment(cell, 0), cells.moment(cell, 1), cells.moment(cell, 2)},
+           cells.moment(cell, 3)},
+          1 / scans[k].share);
     }
   }
   std::vector<Place> places;
-  for (size_t place = 0; place < surroundings.size(); ++place)
-    places.push_back(place_from(surroundings[place].nucleus, shells[place]));
+  for (size_t place = 0; place < surroundings.size(); ++place) {
+    places.push_back(place_from(surroundings[place].nucleus, velocity_of(merged(of_sources[place])),
+                                has_all(place) ? of_sources[place].front().front() : of_all[place]));
+  }
   return places;
 }
 

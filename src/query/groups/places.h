@@ -19,8 +19,11 @@ Place place_of(const StepReader& reader, const Sample& members, const Vector& st
 struct Surroundings {
   Sphere nucleus;
   double reach = INFINITY;  // Nothing further away counts toward its velocity.
+  // The IDs of the source that makes the nucleus, and then those of each other source that may have merged with it.
+  std::vector<std::vector<IdRange>> sources{{IdRange{}}};
 };
-// Sums the selected particles about each nucleus, in one round of scans. `count` is about how many are selected.
+// Sums the selected particles about each nucleus, in one round of scans. `count` is about how many are selected. All of
+// them count toward a density, but only those of a system's sources toward its velocity.
 std::vector<Place> measure_places(StepReader& reader, const pb::Selection& selection, double count,
                                   std::span<const Surroundings> surroundings);
 
