@@ -6,6 +6,8 @@
 
 **The cause.** In a flat core, two samples put the middle in different places. So the galaxy seemed to have no centre, and was added as a diffuse one without being compared with the peaks.
 
-**The fix.** Every centre, however it was found, is dropped if it and a listed one lie in each other's spheres. Each peak also knows the labels that make it, and a label is not added if its middle and one of its own peaks share either sphere.
+**The fix.** Each peak knows the labels that make it, and a label is not added if its middle and one of its own peaks share either sphere.
+
+**What failed.** Dropping an added centre near any peak lost a satellite that is as wide as its host.
 
 **The test.** `test_centres_lists_each_galaxy_once` in `tests/cluster/test_places_and_velocities.py`.

@@ -188,7 +188,7 @@ bool is_at_a_centre(std::vector<Body> sampled, std::span<const Centre> centres) 
 }
 
 // Whether the middle of a label is one of its own peaks. Two samples of a flat core give spheres of unlike sizes, and
-// neither is more exact than the larger.
+// neither is more exact than the larger. Another label's peak is another system, however near it is.
 bool is_own_peak(const Place& place, size_t label, std::span<const Centre> centres) {
   return std::ranges::any_of(centres, [&](const Centre& peak) {
     return std::ranges::count(peak.makers, label) > 0 &&
@@ -230,7 +230,7 @@ void add_diffuse_systems(StepReader& reader, const pb::Selection& selection, dou
     const BoundSystem bound = unbind_about_nucleus(reader.physics(), own.particles, {}, runner_of(reader));
     if (is_at_a_centre(bodies_of(reader.physics(), bound.members), centres)) continue;
     const Place place = place_of(reader, own.where(own.among(bound.members)), bound.nucleus);
-    if (is_known(place, centres) || is_own_peak(place, label, centres)) continue;
+    if (is_own_peak(place, label, centres)) continue;
     if (share_of(label) < 1) {
       sampled_only.push_back(centres.size());
       surroundings.push_back({{place.middle.position, place.radius}, INFINITY, {labels.ranges_of(label)}});
