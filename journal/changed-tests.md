@@ -680,3 +680,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P322 lets a token save a further second for searches for systems (539ca5ae). **The promise was relaxed,** in the commit of the product's change. It is justified, since one search's debt froze the page. The lasting share is the same, a new test holds it, and the limits of `test_token_limits.py` are unchanged.
 - P146, P278, P280, P284 and P285 follow the tracked systems, in the commit of the product's change. **They promise less,** which the new method justifies: a system without a label must be a peak of density in the step `since`, and in a large run needs more than 100 particles. `bench/catalogue_accuracy.py` now gives both sides the labels, so it is no longer an independent check of finding.
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
+- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.

@@ -39,11 +39,19 @@ def pytest_xdist_make_scheduler(config, log):
     return scheduling.LongTestsSingly(config, log)
 
 
+def ends_of_logs(folder):
+    """For the report of a failure, since a CI machine's folders are gone when somebody reads it."""
+    return [(f"The end of {log.name}", "\n".join(line[:200] for line in log.read_text(errors="replace").splitlines()[-6:]))
+            for log in sorted(folder.glob("*.log"))[:8]]
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
     """The pools of all tests would fill the disk, so a test's folder is kept only if the test fails."""
     report = (yield).get_result()
     item.has_failed = getattr(item, "has_failed", False) or report.failed
+    if report.failed and "tmp_path" in (item.funcargs or {}):
+        report.sections += ends_of_logs(item.funcargs["tmp_path"])
     if call.when == "teardown" and not item.has_failed and "tmp_path" in (item.funcargs or {}):
         shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
         item.funcargs["tmp_path"].mkdir(exist_ok=True)  # Or pytest would use its name again, and `reference` is cached.

@@ -6,12 +6,12 @@ import http.server
 import json
 import re
 import signal
-import socket
 import threading
 
 import pytest
 
 from support import signing
+from support.addresses import reserve_port
 from support.consortium import Consortium
 from support.hostile import HostileMember, encode, quoted
 from support.pool import ask
@@ -102,8 +102,7 @@ def test_nothing_is_sent_over_plain_http_off_loopback(labs):
 
 
 def test_an_upload_and_an_export_pass_over_https_only_with_the_pools_certificate(labs, tmp_path):
-    with socket.create_server(("", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = reserve_port()
     labs.start("d", labs.invite("d"), "--listen", f"0.0.0.0:{port}")
     labs.wait_for_members(*"abcd")
     assert "passing over" not in upload_a_file(labs).stderr

@@ -9,6 +9,7 @@ import threading
 
 import pytest
 
+from support.addresses import reserve_port
 from support.consortium import Consortium
 from support.hostile import tls_context
 from support.impostor import can_pose_as
@@ -20,8 +21,7 @@ def test_a_lab_cannot_pose_as_another_labs_host(tmp_path):
     with Consortium(tmp_path, "a") as labs:
         labs.start("a", labs.invite("east"), "--found")
         labs.wait_for_members("a")
-        with socket.create_server(("", 0)) as probe:
-            port = probe.getsockname()[1]
+        port = reserve_port()
         labs.start("x", labs.invite("west"), "--url", f"https://{labs.host('a')}:{port}", "--listen", f"0.0.0.0:{port}")
         connection = wait_until(lambda: connect(labs.host("x"), port), "the impostor to listen", 30)
         client = ssl.create_default_context(cafile=labs.pool / "keys/pool.pem")
@@ -86,8 +86,7 @@ def test_a_certified_name_does_not_include_the_names_below_it(tmp_path):
 
 def test_a_url_below_the_host_of_the_servers_address_is_certified(tmp_path):
     with pool_of(tmp_path, "abc") as labs:
-        with socket.create_server(("", 0)) as first, socket.create_server(("", 0)) as second:
-            peer_port, port = first.getsockname()[1], second.getsockname()[1]
+        peer_port, port = reserve_port(following=3), reserve_port()
         flags = labs.flags("d", labs.invite("west"))
         flags[flags.index("--address") + 1] = f"localhost:{peer_port}"
         flags += ["--listen", f"0.0.0.0:{port}", "--url", f"https://data.localhost:{port}"]
@@ -156,8 +155,7 @@ def test_a_member_with_an_endless_answer_does_not_hold_up_the_status(tmp_path):
 
 def start_with_https(labs, name, invitation, host=None, *flags):
     """Returns the port, at which the server answers on every loopback address."""
-    with socket.create_server(("", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = reserve_port()
     url = f"https://{host or labs.host(name)}:{port}"
     labs.start(name, invitation, "--listen", f"0.0.0.0:{port}", "--url", url, *flags)
     labs.wait_for_members(*labs.servers)

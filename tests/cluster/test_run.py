@@ -3,12 +3,12 @@
 import json
 import os
 import signal
-import socket
 import stat
 import urllib.request
 
 import pytest
 
+from support.addresses import reserve_port
 from support.cloud import PHYSICS, cloud
 from support.pool import group_members
 from support.program import json_lines, wait_until
@@ -74,9 +74,7 @@ def test_the_servers_die_with_a_killed_run(start_pool):
 
 
 def test_stay_answers_at_one_address_whichever_server_is_down(start_pool, driftwell):
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    address = f"127.0.0.1:{reserve_port()}"
     pool = start_pool("--ic", TINY, "--steps", 5, "--stay", "--listen", address)
     pool.wait_for_step(5)
     assert stat.S_IMODE(os.stat(pool.dir / "token").st_mode) == 0o600

@@ -1,10 +1,10 @@
 """Over HTTPS, a member cannot use on another server a signed read that the command line has sent it."""
 
 import http.client
-import socket
 import ssl
 
 from cluster.test_posing_as_a_host import start_with_https
+from support.addresses import reserve_port
 from support.agreeable_server import agreeable_server
 from support.consortium import Consortium
 from support.pool import ask
@@ -42,8 +42,7 @@ def test_a_signed_read_counts_only_on_the_server_to_which_it_was_sent(tmp_path):
 @needs_old_releases
 def test_release_0_6_accepts_a_signature_that_names_it(tmp_path):
     with Consortium(tmp_path, "a") as labs:
-        with socket.create_server(("", 0)) as probe:
-            port = probe.getsockname()[1]
+        port = reserve_port()
         old = RELEASES["0.6"]
         driftwell("invite", "--pool", labs.pool, "--lab", "a", "--out", tmp_path / "a.invitation", binary=old)
         flags = labs.flags("a", tmp_path / "a.invitation")

@@ -16,6 +16,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
+from support.addresses import reserve_port
 from support.consortium import HTTP_PORT, PEER_PORT, Consortium
 from support.program import TIMEOUT_S, ROOT, wait_until
 from support.signing import authorization
@@ -126,8 +127,7 @@ def test_certificates_renew_themselves_on_every_port(tmp_path, reference):
         with connect(address, identity_of(labs, "c")) as connection:
             return x509.load_der_x509_certificate(connection.getpeercert(binary_form=True)).not_valid_after
 
-    with socket.create_server(("", 0)) as probe:
-        https_port = probe.getsockname()[1]
+    https_port = reserve_port()
     with Consortium(tmp_path, ["a", "b", "c"]) as labs:
         flags = {"a": ["--found"], "b": [], "c": ["--listen", f"0.0.0.0:{https_port}"]}
         for name in "abc":
@@ -196,8 +196,7 @@ def test_tokens(labs):
 
 
 def test_http_is_encrypted_off_loopback(labs):
-    with socket.create_server(("", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = reserve_port()
     labs.start("d", labs.invite("west"), "--listen", f"0.0.0.0:{port}")
     labs.wait_for_members(*"abcd")
     labs.operate("status")

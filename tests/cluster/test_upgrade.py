@@ -11,13 +11,13 @@ revoked_by_0.1.tar.gz holds those of a run of the same model with `--steps 2`, d
     driftwell revoke --pool DIR server eve
 """
 
-import random
 import shutil
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
+from support.addresses import reserve_block
 from support.program import driftwell, wait_until
 from support.stored_steps import exported_digest, return_on_empty_disks, survives_loss_of_any
 
@@ -67,7 +67,7 @@ def test_what_version_0_1_revoked_stays_out(start_pool, tmp_path):
     folder = unpacked("revoked_by_0.1.tar.gz", tmp_path)
     pool = start_pool("--steps", 3, "--linger", 900)
     pool.wait_for_step(3)
-    host = "127.{}.{}.{}".format(*random.SystemRandom().choices(range(1, 255), k=3))
+    host = f"{reserve_block()}.1"
     seeds = [flag for server in pool.servers for flag in ("--seed", f"{server.name}={address_of(server)}")]
     for name, lab in ("eve", "honest"), ("newcomer", "mallory"):
         invitation = tmp_path / f"{lab}.invitation"

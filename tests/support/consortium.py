@@ -3,9 +3,9 @@ server."""
 
 import contextlib
 import json
-import random
 from pathlib import Path
 
+from support.addresses import reserve_block
 from support.pool import Server, ask
 from support.program import BINARY, driftwell, wait_until
 from support.signing import signed_request
@@ -23,9 +23,7 @@ class Consortium:
         self.servers = {}
         self.seen = {}  # The digest of each step that a status has shown, of the run that was shown last.
         self._seen_by_run = {}
-        # A random block of addresses, so that tests never compete for ports.
-        chance = random.SystemRandom()
-        self._block = f"127.{chance.randrange(1, 255)}.{chance.randrange(256)}"
+        self._block = reserve_block()
         self._hosts = {}
         seeds = [flag for name in names for flag in ("--seed", f"{name}={self.host(name)}:{PEER_PORT}")]
         driftwell("found", "--pool", self.pool, *seeds)
