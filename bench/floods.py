@@ -11,14 +11,11 @@ while another researcher asks already, and with the pace before any query.
 import argparse
 import collections
 import contextlib
-import dataclasses
-import http.client
 import itertools
 import json
 import multiprocessing
 import os
 import re
-import socket
 import statistics
 import sys
 import tempfile
@@ -28,24 +25,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from support.consortium import HTTP_PORT, Consortium
+from support.consortium import Consortium
+from support.flooding import Flood, Flooding
 from support.program import wait_until
 
-FLOOD_ADDRESS = "127.0.0.2"  # Other users connect from 127.0.0.1.
 KEPT_STEPS = 10  # Of a run that has ended, for the tracks.
 # A token may first spend what it has saved up, which says nothing of a long flood.
 WARM_UP_S = 6
-# A server closes a connection that brings no request for this long: a new one, and one that has been answered.
-FIRST_HEADER_S, NEXT_HEADER_S = 10, 30
-
-
-@dataclasses.dataclass
-class Flood:
-    path: str  # {n} is a number that differs each time, so that no answer comes from a cache.
-    connections: int  # To each server. Each sends its next request as soon as it has an answer, whatever that says.
-    body: bytes = None
-    token: str = None  # In place of the valid one.
-    waits: bool = True  # If not, it closes each connection as soon as it has sent the request.
 
 
 def id_list(count):
@@ -71,71 +57,6 @@ FLOODS = {
     "wrong-token": Flood("/v1/status", 64, token="wrong"),
     "hang-ups": Flood("/v1/status", 2, token="wrong", waits=False),
 }
-
-
-class Flooding:
-    """Floods one server for the length of a `with`. `statuses` counts the answers, and the errors by name."""
-
-    def __init__(self, flood, host, token):
-        self.statuses = collections.Counter()
-        self.retry_after = None  # Of the last refusal by the meter. Other limits give 429 too.
-        self._flood = flood
-        self._headers = {"Authorization": f"Bearer {token if flood.token is None else flood.token}"}
-        self._numbers = itertools.count(1)
-        self._lock = threading.Lock()
-        self._has_begun = threading.Event()
-        self._is_over = False
-        self._connections = [http.client.HTTPConnection(host, HTTP_PORT, 60, (FLOOD_ADDRESS, 0))
-                             for _ in range(flood.connections)]
-        # They wait for `__enter__`, since Python is very slow to start threads while others are busy.
-        for connection in self._connections:
-            threading.Thread(target=self._repeat, args=(connection,), daemon=True).start()
-
-    def __enter__(self):
-        self._has_begun.set()
-        return self
-
-    def __exit__(self, *_):
-        with self._lock:
-            self._is_over = True
-        for connection in self._connections:
-            with contextlib.suppress(OSError, AttributeError):
-                connection.sock.shutdown(socket.SHUT_RDWR)
-
-    def _repeat(self, connection):
-        self._has_begun.wait()
-        began = None
-        while not self._is_over:
-            previous, began = began, time.monotonic()
-            deadline = began + FIRST_HEADER_S if connection.sock is None else previous + NEXT_HEADER_S
-            status = self._ask(connection, deadline)
-            with self._lock:
-                if status and not self._is_over:
-                    self.statuses[status] += 1
-        connection.close()
-
-    def _ask(self, connection, deadline):
-        """Returns None if the request was sent after the deadline and failed. On a busy machine, one of so many Python
-        threads can wait that long to run."""
-        flood, was_late = self._flood, False
-        try:
-            with contextlib.suppress(ConnectionError):  # The server may refuse before it has read the body.
-                connection.request("GET" if flood.body is None else "POST", flood.path.format(n=next(self._numbers)),
-                                   flood.body, self._headers)
-            was_late = time.monotonic() > deadline
-            if not flood.waits:
-                connection.close()
-                return "hung up"
-            response = connection.getresponse()
-            start = response.read(1000)
-            while response.read(1 << 20):
-                pass
-        except (OSError, http.client.HTTPException) as error:
-            connection.close()
-            return None if was_late else type(error).__name__
-        if response.status == 429 and b"over its share" in start:
-            self.retry_after = response.headers["Retry-After"]
-        return response.status
 
 
 def peak_memory_bytes(server):

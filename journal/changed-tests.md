@@ -681,3 +681,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P146, P278, P280, P284 and P285 follow the tracked systems, in the commit of the product's change. **They promise less,** which the new method justifies: a system without a label must be a peak of density in the step `since`, and in a large run needs more than 100 particles. `bench/catalogue_accuracy.py` now gives both sides the labels, so it is no longer an independent check of finding.
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
 - Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.
+- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. Review: pending.

@@ -76,6 +76,12 @@ At da3557df, the table of known answers lacked physics version 12, and two tests
 At 826282f6, one test rightly found that an invitation could read the count of runs.
 The pool that had not reached step 91 at 43b167d3 had probably met [an endless wait for room](bug-run-can-wait-for-room-for-ever.md), which can therefore still fail that test.
 
+df3b5508 passed one run and failed the next, and a later commit failed too. The harness had three faults.
+
+- A test probed a port and freed it, and another process took it before the server started. That is shown for `test_http_is_encrypted_off_loopback`. It is the likely reason why a fourth server never joined in `test_signatures_name_their_server.py`, whose log was lost. Tests now hold their ports, and a failure prints the ends of the servers' logs.
+- Each pool drew one of 65,024 blocks of loopback addresses. Several hundred pools that each meet a dozen others should collide in about one run of ten, though we have not seen it. A block is now locked.
+- The test of a token over its share twice met a closed connection. **We wrongly guessed that the server cuts new connections to make room.** The test ran 1,000 Python threads. With four copies on four cores, the bystander stood still for 5.7 s between connecting and sending, and once took 42 s for an answer, while the server closes a silent connection after 10 s. With one thread for each flood, the same four copies took 18 to 20 s in place of over 85, and no request of the bystander took over 0.05 s.
+
 ## The sanitizers
 
 At 87ae378f, a pool of four servers ran under every kind of client through seven faults, once with the thread sanitizer (708 s) and once with the address sanitizer (439 s). Neither made a report.

@@ -2,8 +2,8 @@
 
 import socket
 
-from floods import FLOOD_ADDRESS
 from support.consortium import HTTP_PORT
+from support.flooding import FLOOD_ADDRESS
 from support.program import wait_until
 from support.stored_steps import pool_of
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from floods import Flood, Flooding
+from support.flooding import Flood, Flooding
 from support.program import TIMEOUT_S, wait_until
 from support.stored_steps import get_json, pool_of, status_of
 

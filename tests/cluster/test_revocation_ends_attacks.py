@@ -11,9 +11,10 @@ import pytest
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from floods import Flood, Flooding, id_list
+from floods import id_list
 from support import signing
 from support.consortium import PEER_PORT
+from support.flooding import Flood, Flooding
 from support.hostile import (HONEST, HOSTILE, HostileMember, links_to, pb, pool_with_hostile_lab, read_greeting,
                              require_whole_pool, revoke_and_require_recovery, send_greeting, server_id, sign_enrolment,
                              tls_context)

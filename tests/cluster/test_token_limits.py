@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from floods import Flood, Flooding, id_list, peak_memory_bytes
+from floods import id_list, peak_memory_bytes
 from support.consortium import HTTP_PORT, Consortium
+from support.flooding import Flood, Flooding
 from support.program import TIMEOUT_S, wait_until
 from support.stored_steps import pool_of, wait_for_step
 

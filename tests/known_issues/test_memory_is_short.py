@@ -5,7 +5,8 @@ import re
 import signal
 from pathlib import Path
 
-from floods import Flood, Flooding, id_list
+from floods import id_list
+from support.flooding import Flood, Flooding
 from support.known_issue import known_issue
 from support.program import wait_until
 from support.stored_steps import pool_of, status_of
