@@ -2,7 +2,6 @@
 
 import h5py
 import numpy as np
-import pytest
 
 import driftwell as client
 from support.known_issue import known_issue
