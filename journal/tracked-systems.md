@@ -77,7 +77,8 @@ A stricter second pass for galaxies that had proved to be disturbed stopped at w
 ## Whose peak it is
 
 `centres` summed a host's particles into its satellite's velocity, which was 90 km/s off for a dwarf in a disc. It now sums only the label that makes the peak.
-The label with most of the nucleus's mass could be the host. So each particle counts by its depth in the sphere, less the mean depth of a uniform sphere, and a medium that is only spread through it counts for nothing.
+The label with most of the nucleus's mass could be the host. So each label counts by its part in the sphere's stiffness, to which a medium that is only spread through it adds nothing.
+We first took the excess over a uniform sphere. A thin disc has such an excess, and gave a dwarf 141 km/s for 219.
 A remnant's peak is made by two labels. The second is added as far as it moves with the first, since half a remnant need not be at rest when the whole is.
 A label's sum has no reason to stop halfway to another galaxy, and so reads more. To pay for that, only the centres that will be listed are summed beyond their nuclei, where up to 16 more were.
 

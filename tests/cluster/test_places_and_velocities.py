@@ -66,6 +66,12 @@ def test_overlapping_galaxies_have_the_velocities_of_their_groups(start_pool, tm
                                groups.velocities[np.argsort(groups.centres[:, 0])], atol=0.01)
 
 
+def test_a_disc_does_not_make_the_peak_of_a_slight_dwarf(start_pool):
+    model = "encounter:n=4e4,seed=5,2.mass_factor=0.003,2.n=1000,2.x=4,2.y=0,2.z=0,2.vx=0,2.vy=220,2.vz=0"
+    step = last_step(start_pool, 0, "--ic", model)
+    np.testing.assert_allclose(step.centres().velocities, step.groups().velocities, atol=2)
+
+
 def test_a_remnant_has_the_velocity_of_both_its_galaxies(start_pool, tmp_path):
     rng = np.random.default_rng(4)
     first, second = plummer(rng, 4000, 1, 1), plummer(rng, 4000, 1, 1)

@@ -284,12 +284,18 @@ Sphere SphereSettler::find_nucleus(const Sphere& start, double leeway) {
 
 std::vector<size_t> labels_of_peak(const Sphere& sphere, std::span<const Point> within,
                                    const std::function<size_t(uint64_t id)>& label_of) {
-  constexpr double kMeanDepth = 0.4;  // In a uniform sphere.
   constexpr double kLeastPart = 0.1;  // Of the greatest.
-  std::map<size_t, double> excesses;
+  std::map<size_t, std::vector<Point>> parts;
   for (const Point& point : within) {
-    const double depth = 1 - squared_distance(point.position, sphere.centre) / (sphere.radius * sphere.radius);
-    if (point.mass > 0) excesses[label_of(point.id)] += point.mass * (depth - kMeanDepth);
+    if (point.mass > 0) parts[label_of(point.id)].push_back(point);
+  }
+  // A label's part in the stiffness. That of a uniform medium is 0, and so is that of a sheet or a stream.
+  std::map<size_t, double> excesses;
+  for (const auto& [label, points] : parts) {
+    double weight = 0;
+    for (const Point& point : points)
+      weight += point.mass * (1 - squared_distance(point.position, sphere.centre) / (sphere.radius * sphere.radius));
+    excesses[label] = weight * recentre(sphere, points, INFINITY).stiffness;
   }
   std::vector<size_t> labels;
   for (const auto& [label, excess] : excesses) labels.push_back(label);
