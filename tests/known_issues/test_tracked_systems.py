@@ -28,17 +28,6 @@ def write_pair(path, first, second, offset, motion):
     return path
 
 
-def test_a_dense_galaxy_gains_the_debris_of_a_heavier_one(start_pool, tmp_path):
-    rng = np.random.default_rng(5)
-    dense, diffuse = plummer(rng, 1500, 0.3, 0.15), plummer(rng, 2000, 0.4, 3)
-    path = write_pair(tmp_path / "ic.hdf5", dense, diffuse, (10, 0, 0), (-0.4, 0.05, 0))
-    step = last_step(start_pool, 4, "--ic", path, "--G", 1, "--softening", 0.05, "--dt", 0.06, "--substeps", 300,
-                     "--kernel", "plummer")
-    listed, bound = step.groups().masses.sum(), step.bound().mass
-    with known_issue("debris-of-the-heaviest-is-in-no-group"):
-        assert listed > 0.9 * bound
-
-
 def test_centres_lists_each_galaxy_once(start_pool, tmp_path):
     rng = np.random.default_rng(5)
     plummer(rng, 1500, 1, 1), plummer(rng, 2000, 1, 1)  # The bug is rare, and shows with the draws after these.

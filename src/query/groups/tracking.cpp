@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <list>
 #include <map>
+#include <numeric>
+#include <ranges>
 
 namespace driftwell {
 namespace {
@@ -57,7 +60,7 @@ void name_hosts(const StepReader& reader, std::vector<Group>& groups) {
   for (Group& group : groups) group.system.outline = {};
 }
 
-// One pass over the origins, from the lightest to the heaviest.
+// Passes over the origins, from the lightest to the heaviest.
 class Tracker {
  public:
   // `units` turns the reference step's numbers into those of the present step.
@@ -72,42 +75,127 @@ class Tracker {
 
   // `alone` has what some sources are known to give by themselves. Returns a group or nothing for each origin.
   std::vector<std::optional<Group>> run(std::map<size_t, Group> alone) {
-    std::vector<std::optional<Group>> groups(origins_.size());
     for (size_t index = 0; index < origins_.size(); ++index) {
-      Track& track = tracks_[index];
-      const size_t source = origins_[index].source;
-      track.sources.insert(source);
-      std::optional<Group>& group = groups[index];
-      if (track.sources.size() == 1 && alone.contains(source)) {
-        group = std::move(alone.at(source));
-      } else if (origins_[index].bound_mass > 0) {
-        const Measurement measurement{source,           track.sources,
-                                      track.satellites, {track.middle.position, track.middle.velocity},
-                                      std::nullopt,     kSampleOfAGroup};
-        group = group_from(measurer_, now_.reader(), measurement, measurer_.unbind(measurement));
-      }
-      std::optional<size_t> heir = merger_of(index, group ? group->system.core : track.core);
-      if (heir) {
-        group.reset();
-      } else {
-        heir = host_of(index, group ? group->place.middle : track.core.middle);
-      }
-      if (!heir) continue;
-      if (group) track.satellites.push_back(&group->system);
-      tracks_[*heir].sources.merge(track.sources);
-      std::ranges::copy(track.satellites, std::back_inserter(tracks_[*heir].satellites));
+      const Origin& origin = origins_[index];
+      if (const auto known = alone.find(origin.source); known != alone.end())
+        tracks_[index].results.push_back({{{origin.source}}, std::move(known->second), origin.source_mass});
     }
+    std::vector<size_t> order(origins_.size());
+    std::iota(order.begin(), order.end(), 0);
+    const std::vector<Outcome> by_sources = pass(order);
+    const auto sorted = [&](std::span<const Rivals> swapped) {
+      std::vector<std::pair<double, bool>> keys;
+      for (const Outcome& outcome : by_sources) keys.emplace_back(outcome.mass(), false);
+      for (const auto& [host, satellite] : swapped)
+        keys[satellite] = std::max(keys[satellite], {by_sources[host].mass(), true});
+      std::vector<size_t> by_masses = order;
+      std::ranges::stable_sort(by_masses, {}, [&](size_t index) { return keys[index]; });
+      return by_masses;
+    };
+    std::vector<Rivals> rivals = rivals_in(by_sources);
+    std::vector<Outcome> outcomes = pass(sorted(rivals));
+    const auto has_lost = [&](const Rivals& pair) {
+      return outcomes[pair.satellite].mass() <= by_sources[pair.host].mass();
+    };
+    if (std::erase_if(rivals, has_lost) > 0) outcomes = pass(sorted(rivals));
+
+    std::vector<std::optional<Group>> groups;
+    for (const Outcome& outcome : outcomes)
+      groups.push_back(outcome.group ? std::optional(std::move(*outcome.group)) : std::nullopt);
     return groups;
   }
 
  private:
-  struct Track {
-    Core core;     // Of the particles that were its core.
-    Phase middle;  // Of those among them that have stayed together.
-    // What the lighter ones have offered it, and their groups.
+  // A system's own source and those that lighter ones have offered it, and the groups that have their share of them.
+  struct Offer {
     SourceSet sources;
-    std::vector<const System*> satellites;
+    std::set<std::pair<size_t, const System*>> satellites;  // Each with the index of its origin.
+
+    bool operator==(const Offer&) const = default;
   };
+
+  struct Result {
+    Offer offer;
+    std::optional<Group> group;
+    double offered_mass = 0;  // Without the satellites.
+  };
+
+  struct Track {
+    Core core;                  // Of the particles that were its core.
+    Phase middle;               // Of those among them that have stayed together.
+    std::list<Result> results;  // No offer is measured twice.
+  };
+
+  // What a pass makes of an origin.
+  struct Outcome {
+    Group* group = nullptr;  // Null if it has dissolved or merged.
+    double offered_mass = 0;
+    std::optional<size_t> heir;
+
+    double mass() const { return group ? group->mass : 0; }
+  };
+
+  struct Rivals {
+    size_t host = 0;
+    size_t satellite = 0;
+  };
+
+  // Each host with its heaviest satellite, if that could outweigh it with what it has lost.
+  static std::vector<Rivals> rivals_in(std::span<const Outcome> outcomes) {
+    std::map<size_t, size_t> heaviest;
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      if (!outcomes[index].group || !outcomes[index].heir) continue;
+      size_t& satellite = heaviest.try_emplace(*outcomes[index].heir, index).first->second;
+      if (outcomes[index].mass() > outcomes[satellite].mass()) satellite = index;
+    }
+    std::vector<Rivals> rivals;
+    for (const auto& [host, satellite] : heaviest) {
+      const double lost = outcomes[host].offered_mass - outcomes[host].mass();
+      if (outcomes[host].group && outcomes[satellite].mass() + lost > outcomes[host].mass())
+        rivals.push_back({host, satellite});
+    }
+    return rivals;
+  }
+
+  // Each origin offers what it loses to one that comes later in the order.
+  std::vector<Outcome> pass(std::span<const size_t> order) {
+    std::vector<Outcome> outcomes(origins_.size());
+    std::vector<Offer> offers(origins_.size());
+    for (size_t rank = 0; rank < order.size(); ++rank) {
+      const size_t index = order[rank];
+      const std::span heavier = order.subspan(rank + 1);
+      const Track& track = tracks_[index];
+      Offer& offer = offers[index];
+      offer.sources.insert(origins_[index].source);
+      Result& result = measure(index, offer);
+      Group* const group = result.group ? &*result.group : nullptr;
+      Outcome& outcome = outcomes[index];
+      outcome.heir = merger_of(heavier, group ? group->system.core : track.core);
+      if (!outcome.heir) {
+        outcome = {group, result.offered_mass, host_of(heavier, group ? group->place.middle : track.core.middle)};
+        if (group) offer.satellites.emplace(index, &group->system);
+      }
+      if (!outcome.heir) continue;
+      offers[*outcome.heir].sources.merge(offer.sources);
+      offers[*outcome.heir].satellites.merge(offer.satellites);
+    }
+    return outcomes;
+  }
+
+  Result& measure(size_t index, const Offer& offer) {
+    Track& track = tracks_[index];
+    if (const auto known = std::ranges::find(track.results, offer, &Result::offer); known != track.results.end())
+      return *known;
+    if (origins_[index].bound_mass == 0) return track.results.emplace_back(Result{offer});
+    Measurement measurement{.own_source = origins_[index].source,
+                            .sources = offer.sources,
+                            .hint = {track.middle.position, track.middle.velocity},
+                            .count = kSampleOfAGroup};
+    for (const auto& [origin, system] : offer.satellites) measurement.excluded.push_back(system);
+    const Remnant remnant = measurer_.unbind(measurement);
+    return track.results.emplace_back(
+        Result{offer, group_from(measurer_, now_.reader(), measurement, remnant), remnant.source_mass});
+  }
 
   void locate_cores() {
     std::vector<uint64_t> ids;
@@ -125,19 +213,19 @@ class Tracker {
     });
   }
 
-  std::optional<size_t> merger_of(size_t index, const Core& core) const {
-    for (size_t other = origins_.size() - 1; other > index; --other) {
+  std::optional<size_t> merger_of(std::span<const size_t> heavier, const Core& core) const {
+    for (const size_t other : std::views::reverse(heavier)) {
       const bool has_a_core = tracks_[other].core.radius < units_.length * origins_[other].half_mass_radius;
       if (has_a_core && coincide(core, tracks_[other].core)) return other;
     }
     return std::nullopt;
   }
 
-  std::optional<size_t> host_of(size_t index, const Phase& place) const {
+  std::optional<size_t> host_of(std::span<const size_t> heavier, const Phase& place) const {
     std::optional<size_t> deepest, strongest;
     double greatest_depth = 0, greatest_tide = 0;
     bool is_bound = false;
-    for (size_t other = index + 1; other < origins_.size(); ++other) {
+    for (const size_t other : heavier) {
       const Origin& origin = origins_[other];
       if (origin.bound_mass == 0) continue;
       const Phase& middle = tracks_[other].middle;

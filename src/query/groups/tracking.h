@@ -6,6 +6,8 @@
 //     heavier system with the strongest tide on it if it is bound to that, or else the one whose potential is deepest
 //     there. What that host leaves goes on to its own. So nothing ever passes from a host to its satellite.
 //  4. A system whose core coincides with a heavier one's has merged with it, and offers it all that it has.
+//  5. Stripping changes which is the heavier. So 3 and 4 are repeated in the order of the masses that they gave. A
+//     satellite also takes its host's place in that order if it holds more there than the host did.
 //
 // A catalogue depends on its own step and the reference step alone, and not on the servers or the slices.
 #pragma once
