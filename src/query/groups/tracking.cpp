@@ -5,7 +5,6 @@
 #include <list>
 #include <map>
 #include <numeric>
-#include <ranges>
 
 namespace driftwell {
 namespace {
@@ -214,7 +213,8 @@ class Tracker {
   }
 
   std::optional<size_t> merger_of(std::span<const size_t> heavier, const Core& core) const {
-    for (const size_t other : std::views::reverse(heavier)) {
+    for (size_t rank = heavier.size(); rank-- > 0;) {
+      const size_t other = heavier[rank];
       const bool has_a_core = tracks_[other].core.radius < units_.length * origins_[other].half_mass_radius;
       if (has_a_core && coincide(core, tracks_[other].core)) return other;
     }
