@@ -159,7 +159,8 @@ std::vector<Centre> measure_densest(StepReader& reader, const pb::Selection& sel
       Centre& centre = centres[rank];
       if (centre.has_velocity || (rank >= most && !is_first_round)) continue;
       measured.push_back(&centre);
-      Surroundings& around = surroundings.emplace_back(Sphere{centre.place.middle.position, centre.place.radius}, 0.0);
+      Surroundings& around =
+          surroundings.emplace_back(Surroundings{{centre.place.middle.position, centre.place.radius}, 0});
       if (rank >= most) continue;
       centre.has_velocity = true;
       around.reach = reach_of(centre, peaks, makers);
