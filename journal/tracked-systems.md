@@ -82,6 +82,9 @@ We first took the excess over a uniform sphere. A thin disc has such an excess, 
 A remnant's peak is made by two labels. The second is added as far as it moves with the first, since half a remnant need not be at rest when the whole is.
 A label's sum has no reason to stop halfway to another galaxy, and so reads more. To pay for that, only the centres that will be listed are summed beyond their nuclei, where up to 16 more were.
 
+A satellite without a label has no range of IDs to sum. If a peak of the same label could give 2% of its nucleus's density, `centres` draws a sample from within three radii and unbinds it, which takes one more round.
+RESULT
+
 ## No errands
 
 The old catalogue dealt its work out to other servers, since it read every particle. The new one reads samples, so the front server does it alone, one system after another. That removed a protocol, and the question whether another release computes the same.

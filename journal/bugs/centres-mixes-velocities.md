@@ -6,6 +6,6 @@
 
 **The cause.** The velocity was summed over all particles near the peak, of whichever galaxy.
 
-**The fix.** Only the galaxy or named source that makes the peak is summed, with those that have merged with it. [Tracked systems](../tracked-systems.md#whose-peak-it-is) has the rule.
+**The fix.** Only the galaxy or named source that makes the peak is summed, with those that have merged with it. Overlapping systems of one label are told apart by unbinding. [Tracked systems](../tracked-systems.md#whose-peak-it-is) has the rule.
 
 **The test.** `test_a_dwarf_in_a_disc_has_its_own_velocity` and the tests after it in `tests/cluster/test_places_and_velocities.py`.

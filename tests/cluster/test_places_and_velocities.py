@@ -72,6 +72,15 @@ def test_a_disc_does_not_make_the_peak_of_a_slight_dwarf(start_pool):
     np.testing.assert_allclose(step.centres().velocities, step.groups().velocities, atol=2)
 
 
+@pytest.mark.parametrize("seed, mass, scale, distance", [(5, 0.02, 0.1, 0.8), (6, 0.01, 0.1, 1.5)])
+def test_a_satellite_without_a_number_has_its_own_velocity(start_pool, tmp_path, seed, mass, scale, distance):
+    rng = np.random.default_rng(seed)
+    path = write_pair(tmp_path / "ic.hdf5", plummer(rng, 20_000, 1, 0.6), plummer(rng, 800, mass, scale),
+                      (distance, 0, 0), (0, 1.5, 0), numbered=False)
+    found = last_step(start_pool, 0, "--ic", path, "--G", 1, "--softening", 0.02, "--dt", 1e-3).centres()
+    np.testing.assert_allclose(found.velocities[np.argsort(found.centres[:, 0])], [(0, 0, 0), (0, 1.5, 0)], atol=0.03)
+
+
 def test_a_remnant_has_the_velocity_of_both_its_galaxies(start_pool, tmp_path):
     rng = np.random.default_rng(4)
     first, second = plummer(rng, 4000, 1, 1), plummer(rng, 4000, 1, 1)

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "dynamics/systems/cores.h"
+#include "dynamics/systems/velocity.h"
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
 #include "query/groups/places.h"
@@ -23,6 +24,8 @@ constexpr uint64_t kSample = 32768;
 constexpr size_t kSparePeaks = 16;
 constexpr double kStartInRadii = 2;  // The first sphere about a peak, in the peak's radii.
 constexpr double kSampleOfALabel = 2000;
+// A nucleus is crowded if its kin could have this share of its density. They would move its mean by a few km/s.
+constexpr double kCrowdedShare = 0.02;
 
 // For particles that were drawn from `selection` with this share. Those whose type has no bit in `types` are left out.
 std::vector<Point> points_of(const Grid& grid, const Particles& particles, const pb::Selection& selection, double share,
@@ -35,6 +38,14 @@ std::vector<Point> points_of(const Grid& grid, const Particles& particles, const
     points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, mass, particles.mass[i], particles.id[i]});
   }
   return points;
+}
+
+// For particles that were drawn from `selection` with this share, sorted by ID.
+Sample sample_of(Particles particles, const pb::Selection& selection, double share) {
+  Sample sample{std::move(particles), {}, share == 1};
+  for (double& mass : sample.particles.mass)
+    mass *= sample.stands_for.emplace_back(1 / chance_of_keeping(selection, share, mass));
+  return sample;
 }
 
 // The densest point of a selection always counts, even if nothing stands out.
@@ -55,6 +66,11 @@ struct Sighting {
     double mass = 0;
     for (const Point& point : points) mass += point.mass;
     return mass / sphere.volume();
+  }
+  double rough_count() const {
+    double count = 0;
+    for (const Point& point : points) count += point.own_mass > 0 ? std::max(point.mass / point.own_mass, 1.0) : 1;
+    return count;
   }
   std::vector<size_t> makers(const Labels& labels) const {
     return labels_of_peak(sphere, points, [&](uint64_t id) { return labels.of(id); });
@@ -113,20 +129,35 @@ Labels labels_among(const PeakSurvey& survey, std::span<const Sighting> nuclei, 
 struct Centre {
   Place place;
   std::vector<size_t> makers;  // The labels that make its peak.
+  double count = 0;            // About how many particles its sphere holds.
   bool has_velocity = false;
+  bool is_crowded = false;  // Another system of its own label overlaps it.
 };
 
-// Beyond halfway to a heavier peak of the same label, few of that label's particles are a system's own.
-double reach_of(const Centre& centre, std::span<const DensityPeak> peaks, std::span<const std::vector<size_t>> makers) {
+// The other peaks that the label of a centre may make. No range of IDs tells their particles from its own.
+struct Kin {
+  double reach = INFINITY;  // Beyond halfway to a heavier one, few particles are the centre's own.
+  double density = 0;       // About the most that they can have at the centre.
+};
+
+Kin kin_of(const Centre& centre, std::span<const DensityPeak> peaks, std::span<const std::vector<size_t>> makers) {
   const auto distance_to = [&](const DensityPeak& peak) { return distance(peak.centre, centre.place.middle.position); };
-  const double own_mass = std::ranges::min_element(peaks, {}, distance_to)->mass;
-  double reach = INFINITY;
+  const DensityPeak& own = *std::ranges::min_element(peaks, {}, distance_to);
+  Kin kin;
   for (size_t i = 0; i < peaks.size(); ++i) {
     const bool is_foreign =
         !makers[i].empty() && !centre.makers.empty() && std::ranges::count(makers[i], centre.makers.front()) == 0;
-    if (peaks[i].mass > own_mass && !is_foreign) reach = std::min(reach, distance_to(peaks[i]) / 2);
+    if (is_foreign || &peaks[i] == &own) continue;
+    const double apart = distance_to(peaks[i]);
+    double density = peaks[i].mass / Sphere{.radius = apart}.volume();
+    if (peaks[i].mass > own.mass) {
+      kin.reach = std::min(kin.reach, apart / 2);
+    } else {  // The mass on a satellite's slopes is mostly its host's, but it falls off at least as fast as a cusp.
+      density = std::min(density, peaks[i].density * peaks[i].radius / apart);
+    }
+    kin.density += density;
   }
-  return reach;
+  return kin;
 }
 
 // Two centres are one if each lies in the other's sphere.
@@ -146,7 +177,7 @@ std::vector<Centre> measure_densest(StepReader& reader, const pb::Selection& sel
   std::vector<Centre> centres;
   for (const Sighting& nucleus : seen.nuclei) {
     const Place rough{{nucleus.sphere.centre}, nucleus.sphere.radius, nucleus.rough_density()};
-    if (!is_known(rough, centres)) centres.push_back({rough, nucleus.makers(labels)});
+    if (!is_known(rough, centres)) centres.push_back({rough, nucleus.makers(labels), nucleus.rough_count()});
   }
   const auto sort = [&] {
     std::ranges::stable_sort(centres, std::greater(), [](const Centre& centre) { return centre.place.density; });
@@ -163,7 +194,9 @@ std::vector<Centre> measure_densest(StepReader& reader, const pb::Selection& sel
           surroundings.emplace_back(Surroundings{{centre.place.middle.position, centre.place.radius}, 0});
       if (rank >= most) continue;
       centre.has_velocity = true;
-      around.reach = reach_of(centre, peaks, makers);
+      const Kin kin = kin_of(centre, peaks, makers);
+      around.reach = kin.reach;
+      centre.is_crowded = kin.density > kCrowdedShare * centre.place.density;
       if (!centre.makers.empty()) around.sources.clear();
       for (const size_t label : centre.makers) around.sources.push_back(labels.ranges_of(label));
     }
@@ -174,6 +207,47 @@ std::vector<Centre> measure_densest(StepReader& reader, const pb::Selection& sel
   }
   centres.resize(std::min(most, centres.size()));
   return centres;
+}
+
+// Where IDs cannot tell a system from its neighbour, its velocity is that of the particles that its nucleus binds.
+// Takes one round of scans, and none if no centre is crowded.
+void unbind_crowded(StepReader& reader, const pb::Selection& selection, const Labels& labels,
+                    std::span<Centre> centres) {
+  constexpr double kReachInRadii = 3, kSampleOfANucleus = 400;
+  std::vector<Centre*> crowded;
+  std::vector<pb::Selection> cubes;
+  const auto share_of = [&](const Centre& centre) { return std::min(kSampleOfANucleus / centre.count, 1.0); };
+  for (Centre& centre : centres) {
+    if (!centre.is_crowded || centre.makers.empty() || centre.count < kFewestInASystem) continue;
+    crowded.push_back(&centre);
+    thin(cubes.emplace_back(within_cube(selection, centre.place.middle.position, kReachInRadii * centre.place.radius)),
+         share_of(centre));
+  }
+  if (crowded.empty()) return;
+  std::vector<Particles> drawn = reader.pick_each(cubes);
+  const Physics& physics = reader.physics();
+  for (size_t k = 0; k < crowded.size(); ++k) {
+    Place& place = crowded[k]->place;
+    Sample near = sample_of(std::move(drawn[k]), selection, share_of(*crowded[k]));
+    Mask is_candidate;
+    std::vector<Body> innermost;
+    for (size_t i = 0; i < near.size(); ++i) {
+      const Body body = body_of(physics, near.particles, i);
+      const double radii = distance(body.position, place.middle.position) / place.radius;
+      const bool is_kin = std::ranges::count(crowded[k]->makers, labels.of(near.particles.id[i])) > 0;
+      is_candidate.push_back(is_kin && radii < kReachInRadii);
+      if (is_kin && radii < 1) innermost.push_back(body);
+    }
+    if (innermost.size() < kFewestInASystem) continue;
+    near = near.where(is_candidate);
+    const Hint hint{place.middle.position,
+                    median_of(nearest_of(innermost, place.middle.position, 2 * kFewestInASystem)).velocity};
+    const BoundSystem bound = unbind_about_nucleus(physics, near.particles, hint, runner_of(reader));
+    if (!(bound.mass > 0) || !(distance(bound.nucleus, place.middle.position) < place.radius)) continue;
+    const Sample members = near.where(near.among(bound.members));
+    place.middle.velocity =
+        velocity_of(shells_of(physics, members.particles, members.stands_for, place.middle.position, place.radius));
+  }
 }
 
 // Whether a sample of one label is densest at a centre, or too small to tell.
@@ -224,10 +298,9 @@ void add_diffuse_systems(StepReader& reader, const pb::Selection& selection, dou
   std::vector<size_t> sampled_only;  // The added centres whose velocities the pool can give better.
   std::vector<Surroundings> surroundings;
   for (const size_t label : missing) {
-    Sample own;
-    for (size_t ranges = labels.ranges_of(label).size(); ranges > 0; --ranges) own.particles.append(*part++);
-    for (double& mass : own.particles.mass)
-      mass *= own.stands_for.emplace_back(1 / chance_of_keeping(survey.selection, share_of(label), mass));
+    Particles particles;
+    for (size_t ranges = labels.ranges_of(label).size(); ranges > 0; --ranges) particles.append(*part++);
+    const Sample own = sample_of(std::move(particles), survey.selection, share_of(label));
     const BoundSystem bound = unbind_about_nucleus(reader.physics(), own.particles, {}, runner_of(reader));
     if (is_at_a_centre(bodies_of(reader.physics(), bound.members), centres)) continue;
     const Place place = place_of(reader, own.where(own.among(bound.members)), bound.nucleus);
@@ -236,7 +309,7 @@ void add_diffuse_systems(StepReader& reader, const pb::Selection& selection, dou
       sampled_only.push_back(centres.size());
       surroundings.push_back({{place.middle.position, place.radius}, INFINITY, {labels.ranges_of(label)}});
     }
-    centres.push_back({place, {label}, true});
+    centres.push_back({place, {label}});
   }
   if (surroundings.empty()) return;
   const std::vector<Place> summed = measure_places(reader, selection, count, surroundings);
@@ -253,6 +326,7 @@ std::vector<Place> find_centres(StepReader& reader, const pb::Selection& selecti
   const std::vector<uint64_t> counts = types.counts();
   const double count = std::accumulate(counts.begin(), counts.end(), 0.0);
   std::vector<Centre> centres = measure_densest(reader, selection, count, peaks, seen, labels, most);
+  unbind_crowded(reader, survey.selection, labels, centres);
   if (centres.size() < most) add_diffuse_systems(reader, selection, count, survey, labels, centres);
   std::vector<Place> places;
   for (const Centre& centre : centres) places.push_back(centre.place);
