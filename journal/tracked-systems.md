@@ -83,7 +83,10 @@ A remnant's peak is made by two labels. The second is added as far as it moves w
 A label's sum has no reason to stop halfway to another galaxy, and so reads more. To pay for that, only the centres that will be listed are summed beyond their nuclei, where up to 16 more were.
 
 A satellite without a label has no range of IDs to sum. If a peak of the same label could give 2% of its nucleus's density, `centres` draws a sample from within three radii and unbinds it, which takes one more round.
-RESULT
+In eight built-in encounters whose IDs we renumbered, the errors of the six satellites fell from 0.8, 3.7, 13, 30, 57 and 73 km/s to 0.4, 2.0, 3.0, 2.6, 2.3 and 20. Those of two equal galaxies 1 kpc apart fell from about 90 to 5.
+Two equal galaxies that were 3 kpc apart at 400 km/s bind each other's particles, and went from 26 to 30.
+
+A plain `centres` of `encounter:n=1e6` on two servers took 255 to 270 ms of CPU time after these changes, and 243 to 264 before. Each figure is the mean of eight uncached requests, on a busy machine.
 
 ## No errands
 
