@@ -66,6 +66,8 @@ def add_plan_options(parser):
     group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
     group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
     group.add_argument("--busy", action="store_true", help="the busy day: add open pages, and scripts that run in loops")
+    group.add_argument("--trace", action="store_true",
+                       help="log every job and message, and report the chain of them that the steps waited for")
 
 
 # Options that several commands have.
@@ -103,6 +105,8 @@ def parse_options():
     command.add_argument("--network", choices=network.KINDS, default="ordinary",
                          help="ordinary: packets of 1,500 bytes, Reno, and 1 Gbit/s for each lab (the default); "
                               "large-packets: 60,000 bytes, this machine's congestion control, and no limit")
+    command.add_argument("--tcp", action="append", default=[], metavar="NAME=VALUE",
+                         help="change a setting of TCP in the day's own hosts, such as slow_start_after_idle=0")
     command.add_argument("--forwarder", type=absolute, default=network.FORWARDER, help="default: this checkout's")
     add_plan_options(command)
 

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import dataclasses
 import json
 import math
 import os
@@ -121,7 +122,7 @@ def play(given, plan):
         options = argparse.Namespace(**vars(given) | dict(
             scratch=scratch, day=scratch / "day", start_file=scratch / "start", logs=given.logs or scratch / "logs"))
         has_disks = probe_disks(plan, scratch, notes)
-        net, hosts = make_network(network.KINDS[options.network], plan)
+        net, hosts = make_network(dataclasses.replace(network.KINDS[options.network], tcp_settings=options.tcp), plan)
         client.prepare(options.program, plan, options.day)
         with contextlib.ExitStack() as cleanup:
             os.sched_setaffinity(0, client_cores)

@@ -41,6 +41,7 @@ class Kind:
     congestion_control: str | None  # None is the machine's own.
     lab_mbit_s: float  # Each way. Zero means no limit.
     queue_ms: float = 30  # The usual rule gives a router's queue one round trip.
+    tcp_settings: Sequence[str] = ()  # Each NAME=VALUE, for /proc/sys/net/ipv4/tcp_NAME.
 
 
 KINDS = {
@@ -81,6 +82,8 @@ class Network:
         fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4)
         if self._kind.congestion_control:
             CONGESTION_CONTROL.write_text(self._kind.congestion_control)
+        for name, value in (setting.split("=") for setting in self._kind.tcp_settings):
+            CONGESTION_CONTROL.with_name(f"tcp_{name}").write_text(value)
         shell("ip", "address", "add", f"{address(host)}/16", "dev", "uplink")
         shell("ip", "link", "set", "lo", "mtu", self._kind.packet_bytes, "up")
         shell("ip", "link", "set", "uplink", "mtu", self._kind.packet_bytes, "txqueuelen", 10_000, "up")
@@ -151,6 +154,7 @@ def _figures(before: dict[str, Any], after: dict[str, Any]) -> Figures:
 def describe(figures: Figures) -> str:
     sent = max(figures["sent"], 1)
     limit = f"{figures['lab_mbit_s']:g} Mbit/s a lab" if figures["lab_mbit_s"] else "no limit"
+    limit = ", ".join([limit, *figures.get("tcp_settings", ())])
     return (f"Network: packets of {figures['packet_bytes']} bytes, {figures['congestion_control']}, {limit}. "
             f"{figures['sent'] / figures['seconds']:.0f} packets/s, {figures['lost'] / sent:.4%} lost, "
             f"{figures['dropped'] / sent:.4%} dropped by queues; the busiest host sent "

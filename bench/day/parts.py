@@ -16,6 +16,8 @@ Commit = dict[str, Any]
 CALM_PARTS = ("ideal", "mean_server", "slowest_server", "hops")
 CAUSES = ("large_moves", "first_steps", "no_forecast", "indexing")
 OUTSIDE_PARTS = ("between_epochs", "epochs_without_a_step", "commit_delay", "edges")
+FAULT_PARTS = ("first_steps", "no_forecast", "between_epochs", "epochs_without_a_step")
+WAITS = ("wait_migrants", "wait_top", "wait_remote_mass", "wait_plan")
 
 FIRST_STEPS = 3
 # In a large move, this share of all particles migrates on top of the usual ones.
@@ -30,6 +32,7 @@ HEAVY_WRITING = 3
 class Division:
     seconds: dict[str, float]  # Of each part, in the whole day.
     steps: dict[str, int]  # How many were calm, and how many had each cause.
+    calm_waits: dict[str, float]  # The mean server's seconds in a calm step.
 
 
 def _lower_quartile(values: Iterable[float]) -> float:
@@ -77,7 +80,8 @@ def divide(commits: Sequence[Commit], start: float, seconds: float, ideal_s: flo
     causes = _causes(commits, first_steps)
     pairs = [pair for pair in itertools.pairwise(commits) if 0 < pair[1]["at"] - start <= seconds]
     costed = [commit for _, commit in pairs if commit["step"] in causes]
-    calm_step = _calm_step([commit for commit in costed if causes[commit["step"]] == "calm"] or costed, ideal_s)
+    calm = [commit for commit in costed if causes[commit["step"]] == "calm"] or costed
+    calm_step = _calm_step(calm, ideal_s)
     calm_s = sum(calm_step.values())
 
     parts = dict.fromkeys(CALM_PARTS + CAUSES + OUTSIDE_PARTS, 0.0)
@@ -99,7 +103,19 @@ def divide(commits: Sequence[Commit], start: float, seconds: float, ideal_s: flo
             parts["epochs_without_a_step"] += in_vain_s
             parts["between_epochs"] += outside_s - in_vain_s
     parts["edges"] = seconds - sum(commit["at"] - before["at"] for before, commit in pairs)
-    return Division(parts, steps)
+    waits = {wait: sum(commit["costs"]["seconds"].get(wait, 0) for commit in calm) / max(len(calm), 1) for wait in WAITS}
+    return Division(parts, steps, waits)
+
+
+def account(division: Division, step_count: int) -> str:
+    """The mean step as the mean server spends it, in seconds that add up to it."""
+    def mean_s(*parts: str) -> float:
+        return sum(division.seconds[part] for part in parts) / step_count
+
+    seconds = {"computing": mean_s("ideal", "mean_server")} | division.calm_waits
+    seconds |= dict(large_moves=mean_s("large_moves"), faults=mean_s(*FAULT_PARTS))
+    seconds["the rest"] = mean_s(*division.seconds) - sum(seconds.values())
+    return f"The mean server's step, in seconds: {', '.join(f'{name} {part_s:.2f}' for name, part_s in seconds.items())}"
 
 
 def describe(division: Division, step_count: int, ideal_s: float) -> str:

@@ -68,6 +68,7 @@ class Plan:
     links: list  # For each pair of sites: `sites`, `round_trip_ms` and `loss_percent`.
     faults: list
     is_busy: bool = False
+    is_traced: bool = False
     guests: list = dataclasses.field(default_factory=list)  # They add no particles, and have no faults.
 
     @property
@@ -168,7 +169,7 @@ def draw(options):
     return Plan(seed=options.seed, seconds=options.seconds, particles=options.particles, threads=options.threads,
                 keep_every=options.keep_every, warm_up_steps=options.warm_up_steps,
                 researchers=options.researcher_count if options.researchers else 0, load=options.load, servers=servers,
-                is_busy=options.busy, guests=guests,
+                is_busy=options.busy, is_traced=getattr(options, "trace", False), guests=guests,
                 links=draw_links(sites, stream("links")) if options.delays else [],
                 faults=draw_faults(count, options.seconds, options.fault_every, stream("faults"))
                 if options.faults else [])

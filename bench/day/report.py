@@ -10,7 +10,7 @@ import statistics
 import subprocess
 import threading
 
-from day import network, parts, waits
+from day import critical_path, network, parts, waits
 from day.logs import ServerLogs
 from day.plan import Plan
 from researchers import percentile, print_summary
@@ -188,6 +188,9 @@ class Report:
         self._summary.append(f"Steps {first + 1} to {last}: mean {mean_s:.3f} s, "
                              f"median {gaps[len(gaps) // 2][0]:.3f} s.")
         self._sum_up_ratio(last - first)
+        if plan.is_traced:
+            chain = critical_path.read(self._folder).chain(self._result["start"] + plan.seconds)
+            self._summary.append(critical_path.describe(chain, self._result["start"], last - first))
         return last - first
 
     def _sum_up_ratio(self, steps):
@@ -203,4 +206,5 @@ class Report:
                              f"ideal step {ideal_s:.3f} s.")
         division = parts.divide(self._commits, self._result["start"], self._plan.seconds, ideal_s, self._logs.openings)
         self._summary.append(parts.describe(division, steps, ideal_s))
+        self._summary.append(parts.account(division, steps))
         self._summary.append(f"step_over_ideal {self._plan.seconds / steps / ideal_s:.2f}")

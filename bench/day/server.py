@@ -35,7 +35,8 @@ def server_command(options, plan):
     server = plan.machines[options.index]
     command = [options.program, "server", "--dir", options.data / "server",
                "--machine", server.name, "--address", server.address, "--threads", plan.threads,
-               "--log-level", "debug", "--invitation", options.day / f"{server.lab}.invitation"]
+               "--log-level", "trace" if plan.is_traced else "debug",
+               "--invitation", options.day / f"{server.lab}.invitation"]
     first_of_lab = plan.first_of_each_lab()[server.lab]
     if options.index == 0:
         command.append("--found")

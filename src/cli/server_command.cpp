@@ -41,7 +41,7 @@ void add_server_command(CLI::App& app) {
   command.add_option("--log-file", options->log_file, "Log to this file, which is rotated, and not to stderr");
   command.add_option("--log-level", options->log_level, "How much to log (default: info)")
       ->envname("DRIFTWELL_LOG_LEVEL")
-      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+      ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error"}));
   command.callback([options] {
     const ServerConfig config = options->server.resolve();
     set_up_log(*options);

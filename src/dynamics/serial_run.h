@@ -22,6 +22,8 @@ class SerialRun {
   std::span<const Force> compute_forces();
   // How many of those may miss the accuracy.
   uint64_t doubtful_forces() const { return pass_->doubtful_forces(0).size(); }
+  // Their work, in the units of `ForcePass::profile`.
+  double cost_of_forces() const { return pass_->cost_so_far(); }
   SliceStepper::Finished kick_and_drift();
 
  private:

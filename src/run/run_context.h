@@ -10,6 +10,7 @@
 #include "run/meter.h"
 #include "run/params.h"
 #include "run/run_host.h"
+#include "run/trace.h"
 
 namespace driftwell {
 
@@ -33,6 +34,7 @@ struct RunContext {
 
   void send(std::span<const ServerId> to, pb::StepMessage message) {
     meter.count(message, to.size());
+    trace_sent(self, to, message);
     host.send(to, std::move(message));
   }
   void send(ServerId to, pb::StepMessage message) { send({&to, 1}, std::move(message)); }

@@ -186,6 +186,7 @@ void StepRunner::adopt_kept_forecast(const Assignment& first) {
 }
 
 void StepRunner::receive(ServerId from, pb::StepMessage message) {
+  trace_received(context_.self, from, message);
   handle([&] {
     if (message.has_ready_for_records()) return replicator_.holder_is_early(from, {message.step()});
     pb::Targets* targets = message.has_targets() ? message.mutable_targets() : nullptr;
@@ -225,6 +226,7 @@ void StepRunner::run(Job job) {
   is_computing_ = true;
   context_.domain.set_has_mail(false);
   context_.meter.charge_wait(awaited_);
+  trace_job(context_.self, step_, job.phase, task_ ? task_->name_of_stage() : "none");
   // The top is taken as soon as it has come, so a job before that only fills a wait.
   task_ && task_->awaits_summaries() ? replicator_.idle() : replicator_.busy();
   context_.host.set_idle(false);
@@ -243,6 +245,7 @@ void StepRunner::run(Job job) {
     handle([&] {
       is_computing_ = false;
       context_.meter.charge_work(phase);
+      trace_end_of_job(context_.self);
       if (*failure) std::rethrow_exception(*failure);
       done();
       if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);

@@ -50,6 +50,12 @@ std::optional<Job> StepTask::next_job() {
   return std::nullopt;
 }
 
+const char* StepTask::name_of_stage() const {
+  constexpr std::array kNames{"drift", "migrate", "build", "forward", "await_top", "walk", "kick", "done"};
+  static_assert(kNames.size() == static_cast<size_t>(Stage::done) + 1);
+  return kNames[static_cast<size_t>(stage_)];
+}
+
 const char* StepTask::awaited() const {
   if (hole_rounds_) return "wait_top";
   if (stage_ <= Stage::build) return "wait_migrants";  // A neighbour's border comes once it has its migrants.

@@ -45,6 +45,7 @@ class StepTask {
   std::optional<Job> build_early();
 
   Stage stage() const { return stage_; }
+  const char* name_of_stage() const;
   bool awaits_summaries() const { return stage_ == Stage::forward || stage_ == Stage::await_top; }
   // The phase to charge while it has no job.
   const char* awaited() const;

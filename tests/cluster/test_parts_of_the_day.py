@@ -33,6 +33,9 @@ def test_each_cause_is_charged_its_own_time():
            epochs_without_a_step=2.5, commit_delay=0.25, edges=1.25)
     assert division.steps == dict(calm=34, large_moves=1, first_steps=3, no_forecast=1, indexing=1)
     assert "ideal 1.00, mean_server 0.25" in parts.describe(division, 40, 1)
+    assert parts.account(division, 40).endswith(
+        "computing 1.25, wait_migrants 0.30, wait_top 0.30, wait_remote_mass 0.00, wait_plan 0.00, large_moves 0.07, "
+        "faults 0.31, the rest 0.21")
 
 
 def test_only_time_within_the_day_counts():

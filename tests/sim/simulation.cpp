@@ -345,7 +345,7 @@ class Simulation {
     const uint64_t first = referee_.shown();
     Traffic traffic(world_);
     run_until_shown(first + kCounted);
-    traffic.print(*world_.hosts.front().view(), first, referee_.shown() - first);
+    traffic.print(*world_.hosts.front().view(), first, referee_.shown() - first, world_.scenario.job.initial.size());
   }
 
   Options options_;

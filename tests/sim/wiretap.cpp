@@ -117,10 +117,12 @@ Traffic::Traffic(World& world) {
     receivers_by_kind_[body ? kind_of(*body) : "other"][from].insert(to);
     ++packets_[from];
     ++packets_[to];
+    ++all_packets_;
+    all_bytes_ += packet.head.size() + packet.body->size();
   };
 }
 
-void Traffic::print(const PoolView& view, uint64_t first, uint64_t steps) const {
+void Traffic::print(const PoolView& view, uint64_t first, uint64_t steps, size_t particles) const {
   for (const pb::Commit* commit : view.history().since({first})) {
     fmt::print("step {}: a server sends to at most {} peers, and at most {} bytes\n", commit->step(),
                commit->costs().most_peers(), commit->costs().busiest_bytes());
@@ -141,6 +143,9 @@ void Traffic::print(const PoolView& view, uint64_t first, uint64_t steps) const 
   }
   fmt::print("the leader: {} peers, and {} messages a step, sent and received\n", peers_.at(view.leader).size(),
              packets_.at(view.leader) / steps);
+  fmt::print("count bytes_per_particle_and_step {:.3f}\ncount messages_per_server_and_step {:.2f}\n",
+             static_cast<double>(all_bytes_) / static_cast<double>(steps * particles),
+             static_cast<double>(all_packets_) / static_cast<double>(steps * peers.size()));
 }
 
 void garble_packets(World& world) {

@@ -13,11 +13,13 @@ class Traffic {
  public:
   explicit Traffic(World& world);
   // Beside its own counts, those that the servers reported for each step from `first` on.
-  void print(const PoolView& view, uint64_t first, uint64_t steps) const;
+  void print(const PoolView& view, uint64_t first, uint64_t steps, size_t particles) const;
 
  private:
   std::map<ServerId, std::set<ServerId>> peers_;
   std::map<ServerId, uint64_t> packets_;
+  uint64_t all_packets_ = 0;
+  uint64_t all_bytes_ = 0;
   std::map<std::string, std::map<ServerId, std::set<ServerId>>> receivers_by_kind_;
 };
 

@@ -75,6 +75,8 @@ void Traffic::summarize(uint64_t steps) const {
   for (const auto& [kind, bytes] : counts_.bytes_of_kind) {
     if (bytes > sum / 1000) fmt::print("    {:31} {:.2f} MB\n", kind, bytes / server_steps / 1e6);
   }
+  fmt::print("count kilobytes_per_server_and_step {:.1f}\ncount packets_per_server_and_step {:.2f}\n",
+             sum / server_steps / 1e3, counts_.packets / server_steps);
 }
 
 }  // namespace driftwell::sim

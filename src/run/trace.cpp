@@ -1,0 +1,34 @@
+#include "run/trace.h"
+
+#include <spdlog/spdlog.h>
+
+namespace driftwell {
+namespace {
+
+void trace_message(ServerId self, const char* way, std::span<const ServerId> peers, const pb::StepMessage& message) {
+  if (!spdlog::should_log(spdlog::level::trace)) return;
+  const auto* field = pb::StepMessage::descriptor()->FindFieldByNumber(message.kind_case());
+  std::string kind = field ? field->name() : "empty";
+  if (!message.cells().empty()) kind += std::to_string(static_cast<uint8_t>(message.cells().front()));
+  for (const ServerId peer : peers) {
+    spdlog::trace("{:08x} {} {} {} {:08x} {}", self, way, message.step(), kind, peer, message.ByteSizeLong());
+  }
+}
+
+}  // namespace
+
+void trace_job(ServerId self, Step step, const char* phase, const char* stage) {
+  spdlog::trace("{:08x} job {} {} {}", self, step.value, phase, stage);
+}
+
+void trace_end_of_job(ServerId self) { spdlog::trace("{:08x} done", self); }
+
+void trace_sent(ServerId self, std::span<const ServerId> to, const pb::StepMessage& message) {
+  trace_message(self, "sent", to, message);
+}
+
+void trace_received(ServerId self, ServerId from, const pb::StepMessage& message) {
+  trace_message(self, "got", {&from, 1}, message);
+}
+
+}  // namespace driftwell
