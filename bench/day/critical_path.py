@@ -16,9 +16,9 @@ KINDS = dict(cells0="borders", cells3="requests", cells4="cells", cells6="early 
              cells8="cells", member_summary="summaries", group_summary="summaries", offer="migrants",
              request="migrants", forecast="migrants")
 # The jobs of a step, by their phase and stage, and the messages that each may have to wait for. Others fill a wait.
-AWAITED = {("load", "none"): None, ("drift", "none"): None, ("drift", "drift"): None, ("migrate", "migrate"): "migrants",
-           ("tree", "build"): "borders", ("tree", "forward"): "summaries", ("forces", "walk"): "cells",
-           ("forces", "kick"): "cells", ("kick", "kick"): "cells"}
+AWAITED = {("load", "none"): None, ("drift", "none"): None, ("drift", "drift"): None,
+           ("migrate", "migrate"): "migrants", ("tree", "build"): "borders", ("tree", "forward"): "summaries",
+           ("forces", "walk"): "cells", ("forces", "kick"): "cells", ("kick", "kick"): "cells"}
 NO_WAIT_S = 0.003  # One job follows another within this time.
 TRANSITS_SHOWN = 5
 
@@ -33,8 +33,8 @@ class Job:
     end: float
     before: "Job | None"
 
-    def is_first_of_phase(self) -> bool:
-        return not self.before or self.before.phase != self.phase
+    def takes_top(self) -> bool:
+        return self.phase == "forces" and not (self.before and self.before.phase == "forces")
 
 
 @dataclasses.dataclass
@@ -72,8 +72,9 @@ class Trace:
         for at, (server, what, *rest) in sorted(events, key=lambda event: event[0]):
             if what == "job":
                 running[server] = None
-                if (rest[1], rest[2]) in AWAITED:
-                    running[server] = Job(server, int(rest[0]), rest[1], AWAITED[rest[1], rest[2]], at, at, last.get(server))
+                step, phase, stage = rest
+                if (phase, stage) in AWAITED:
+                    running[server] = Job(server, int(step), phase, AWAITED[phase, stage], at, at, last.get(server))
             elif what == "done" and (job := running.pop(server, None)):
                 job.end = at
                 last[server] = job
@@ -95,12 +96,11 @@ class Trace:
                       sender: str | None = None) -> Message | None:
         arrivals = self.arrivals[server]
         first, end = (bisect.bisect(arrivals, at, key=lambda message: message.got) for at in (since, until))
-        return next((each for each in reversed(arrivals[first:end]) if each.kind in kinds and sender in (None, each.sender)),
-                    None)
+        latest_first = reversed(arrivals[first:end])
+        return next((each for each in latest_first if each.kind in kinds and sender in (None, each.sender)), None)
 
     def _message_awaited(self, job: Job) -> Message | None:
-        is_top = job.phase == "forces" and job.is_first_of_phase()
-        kind = "summaries" if is_top else job.awaited
+        kind = "summaries" if job.takes_top() else job.awaited
         if not job.before or not kind or job.start - job.before.end < NO_WAIT_S:
             return None
         return self._last_arrival(job.server, job.before.end, job.start, (kind,))
@@ -110,7 +110,7 @@ class Trace:
         request = self._last_arrival(reply.sender, 0, reply.sent, ("requests", "early requests"), reply.receiver)
         job = reply.after
         while request and job and job.end > request.got:
-            if job.phase == "tree" or (request.kind == "requests" and job.phase == "forces" and job.is_first_of_phase()):
+            if job.phase == "tree" or (request.kind == "requests" and job.takes_top()):
                 return None
             job = job.before
         return request

@@ -103,7 +103,7 @@ def divide(commits: Sequence[Commit], start: float, seconds: float, ideal_s: flo
             parts["epochs_without_a_step"] += in_vain_s
             parts["between_epochs"] += outside_s - in_vain_s
     parts["edges"] = seconds - sum(commit["at"] - before["at"] for before, commit in pairs)
-    waits = {wait: sum(commit["costs"]["seconds"].get(wait, 0) for commit in calm) / max(len(calm), 1) for wait in WAITS}
+    waits = {wait: sum(each["costs"]["seconds"].get(wait, 0) for each in calm) / max(len(calm), 1) for wait in WAITS}
     return Division(parts, steps, waits)
 
 
@@ -115,7 +115,7 @@ def account(division: Division, step_count: int) -> str:
     seconds = {"computing": mean_s("ideal", "mean_server")} | division.calm_waits
     seconds |= dict(large_moves=mean_s("large_moves"), faults=mean_s(*FAULT_PARTS))
     seconds["the rest"] = mean_s(*division.seconds) - sum(seconds.values())
-    return f"The mean server's step, in seconds: {', '.join(f'{name} {part_s:.2f}' for name, part_s in seconds.items())}"
+    return "The mean server's step, in seconds: " + ", ".join(f"{name} {each:.2f}" for name, each in seconds.items())
 
 
 def describe(division: Division, step_count: int, ideal_s: float) -> str:

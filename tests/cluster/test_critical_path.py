@@ -9,8 +9,9 @@ from day import critical_path
 START = datetime.datetime(2026, 1, 1)
 # Server b drifts late, so a waits for its migrants. Then b waits for a's summaries, and for the answer to a request.
 EVENTS = """
-0 a job 1 drift drift|100 a done|0 b job 1 drift drift|300 b done|300 b sent 1 migrants a 5000000|700 a got 1 migrants b 5000000
-200 a job 1 tree migrate|710 a done|710 a job 1 migrate migrate|730 a done|730 a job 1 tree build|800 a done
+0 a job 1 drift drift|100 a done|0 b job 1 drift drift|300 b done|300 b sent 1 migrants a 50
+700 a got 1 migrants b 50|200 a job 1 tree migrate|710 a done|710 a job 1 migrate migrate|730 a done
+730 a job 1 tree build|800 a done
 300 b job 1 tree build|400 b done|800 a sent 1 member_summary b 9|820 b got 1 member_summary a 9
 800 a job 1 forces walk|815 a done|815 a job 1 forces walk|870 a done|870 a sent 1 cells4 b 7
 820 b job 1 forces walk|830 b done|830 b sent 1 cells3 a 8|850 a got 1 cells3 b 8|900 b got 1 cells4 a 7

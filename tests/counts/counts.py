@@ -12,14 +12,15 @@ from pathlib import Path
 
 RECORDED = Path(__file__).with_name("recorded.txt")
 MOST_RISE = 0.03
-HEADING = ("# A count that passes its figure by over 3% fails the tests. `cmake --build build --target record_counts` writes\n"
-           "# this file anew. Commit it with the reason for each rise.\n")
+HEADING = ("# A count that passes its figure by over 3% fails the tests. To write this file anew, run\n"
+           "# `cmake --build build --target record_counts`, and commit it with the reason for each rise.\n")
 
 # Any change to the protocol makes a history take another course, so each figure is a mean over several seeds.
 RUNS = {
     "step": [["step_counts"]],
-    "pool": [f"driftwell_sim --calm --servers 6 --particles 300000 --jobs 1 --seed {seed}".split() for seed in (1, 2)],
-    "day": [f"driftwell_day --servers 24 --slow-from-start --slowdown 0 --day 150 --seed {seed}".split()
+    "pool": [f"driftwell_sim --calm --servers 6 --particles 200000 --jobs 1 --seed {seed}".split()
+             for seed in (1, 2, 3, 4)],
+    "day": [f"driftwell_day --servers 16 --slow-from-start --slowdown 0 --day 120 --seed {seed}".split()
             for seed in (1, 2, 3, 4)],
 }
 
@@ -38,7 +39,7 @@ def counts_of(programs: Path, command: list[str]) -> Figures:
 def measure(programs: Path) -> Figures:
     values = collections.defaultdict(list)
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
-        jobs = [(run, pool.submit(counts_of, programs, command)) for run, commands in RUNS.items() for command in commands]
+        jobs = [(run, pool.submit(counts_of, programs, command)) for run in RUNS for command in RUNS[run]]
     for run, job in jobs:
         for name, value in job.result().items():
             values[f"{run}.{name}"].append(value)
@@ -60,9 +61,9 @@ def main() -> int:
     recorded = {name: float(figure) for name, figure in lines}
     counted = measure(options.programs)
     for name, value in counted.items():
-        print(f"{name:42} {value:10.4g}", f"{value / recorded[name] - 1:+7.1%}" if name in recorded else "")
+        print(f"{name:42} {value:10.2f}", f"{value / recorded[name] - 1:+7.1%}" if name in recorded else "")
     if options.record:
-        RECORDED.write_text(HEADING + "".join(f"{name} {value:.4g}\n" for name, value in counted.items()))
+        RECORDED.write_text(HEADING + "".join(f"{name} {value:.2f}\n" for name, value in counted.items()))
         return 0
     if found := faults(recorded, counted):
         print(*found, f"If that is meant, record it as {RECORDED} says.", sep="\n")
