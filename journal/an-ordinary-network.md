@@ -54,6 +54,6 @@ So `bench/day/critical_path.py` follows the chain of jobs and messages that the 
 | **The step** | **3.06** | **2.04** | **1.20** | **0.81** | **1.07** |
 
 - **The network costs a third of the step.** A reply of cells has 400 kB, and takes 113 ms at the median and 555 ms at the 99th percentile, where large packets take 20 and 70 ms. A step waits for the slowest of 250 such replies.
-- **Windows that shrink while idle are the smaller part.** With `--tcp slow_start_after_idle=0`, which needs root, the healthy pool won back only a third of its loss. The rest is the window that Reno keeps after a loss.
+- **Windows that shrink while idle are the smaller part.** With `--tcp slow_start_after_idle=0`, which needs root, the healthy pool won back only a third of its loss. The rest is most likely the window that Reno keeps after a loss.
 - **A sixth of the day's step goes to servers that cannot begin,** because their plan or a slice that they take over has not come. Neither study had seen that, since the mean server waits only 0.07 s for it.
 - Large moves were expected to matter most. With a million particles a server they did not: the longest transit of migrants took 1.2 s.

@@ -158,4 +158,5 @@ def describe(links: Iterable[Link], start: float, steps: int) -> str:
 
 
 def read(folder: Path) -> Trace:
-    return Trace(line for path in folder.rglob("server-*.log") for line in path.read_text(errors="replace").splitlines())
+    logs = (path.read_text(errors="replace") for path in folder.rglob("server-*.log"))
+    return Trace(line for log in logs for line in log.splitlines())
