@@ -30,8 +30,13 @@ constexpr size_t kMostSampledInLeaf = 6;
 // A leaf's roughness is the share of the potential that depends on how its mass is arranged. Errors are about a tenth
 // of it. Leaves are split down to the first value, and a model that stays above the second is refused.
 constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 2e-2;
-constexpr size_t kMaxSplitCells = 24'000;  // The model then takes up to 4 MB, and the sums of a census 16 MB.
-constexpr int kMaxRounds = 16;
+// A leaf's graininess is the greatest share of the potential by which it can err beside its heaviest particle.
+// Smoothing shows only in the neighbours of that particle, so leaves are split for it only with the room that roughness
+// leaves.
+constexpr double kWantedGraininess = 2e-3;
+constexpr size_t kMaxSplitCells = 24'000;           // The model then takes up to 4 MB, and the sums of a census 16 MB.
+constexpr size_t kMaxSplitCellsForGrains = 18'000;  // The rest is for the rough leaves that this uncovers.
+constexpr int kMaxRounds = 24;
 constexpr uint64_t kFewestToFill = 64;  // About as many cells as a zoom on the whole of a lump makes.
 // A census counts masses in 2^-26 of this share of their total, which is as fine as its words allow.
 constexpr int kMassUnitBits = -34;
@@ -55,6 +60,7 @@ struct Family {
 
 struct RoughLump {
   double roughness;
+  double graininess;
   size_t family;
   Lump lump;
 };
@@ -122,10 +128,17 @@ GridBox bounds_of(const pb::Selection& selection, const Grid& grid) {
   return bounds;
 }
 
-// Roughest first. A lump is judged at the region's nearest point, by its quadrupole's greatest possible size there,
-// over the potential of all the other mass.
-std::vector<RoughLump> find_rough_lumps(const pb::MassModel& model, const std::vector<Family>& families,
-                                        const GridBox& region) {
+// How much of the well of a lump's heaviest particle its cloud can lack, at this distance from the lump's centre.
+double lost_well(const Lump& lump, double leaf_width, double softening, double gap) {
+  const double offset = std::min(lump.radius * std::sqrt(lump.mass / lump.heaviest - 1), leaf_width);
+  const double nearest = std::max(gap - offset, 0.0), sharp = softening * softening + nearest * nearest;
+  return lump.heaviest * (1 / std::sqrt(sharp) - 1 / std::sqrt(sharp + offset * offset + lump.radius * lump.radius));
+}
+
+// A lump is judged at the region's nearest point, by its quadrupole's greatest possible size there and by its lost
+// well, over the potential of all the other mass.
+std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector<Family>& families,
+                                   const GridBox& region) {
   SmoothPotential potential(model, kOpeningOfEstimates);
   const Physics& physics = potential.physics();
   std::vector<RoughLump> found;
@@ -148,17 +161,27 @@ std::vector<RoughLump> find_rough_lumps(const pb::MassModel& model, const std::v
       const double variance = lump.radius * lump.radius, squared = variance + softening * softening + squared_gap;
       const double quadrupole =
           physics.G * lump.mass / physics.grid.position_unit * variance / (squared * std::sqrt(squared));
-      found.push_back({quadrupole, index, lump});
+      const double width = std::ldexp(1, family.tree->leaves[lump.leaf].width_bits);
+      const double well = lost_well(lump, width, softening, std::sqrt(squared_gap));
+      found.push_back({quadrupole, physics.G * well / physics.grid.position_unit, index, lump});
     }
   }
   std::vector<uint32_t> all(probes.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<double> potentials(probes.size());
   potential.evaluate(probes, all, potentials.data());
-  for (size_t i = 0; i < found.size(); ++i) found[i].roughness /= std::abs(potentials[i]);
-  std::erase_if(found, [](const RoughLump& one) { return !(one.roughness > kWantedRoughness); });
-  std::ranges::stable_sort(found, std::greater(), &RoughLump::roughness);
+  for (size_t i = 0; i < found.size(); ++i) {
+    found[i].roughness /= std::abs(potentials[i]);
+    found[i].graininess /= std::abs(potentials[i]);
+  }
   return found;
+}
+
+// The worst first.
+std::vector<RoughLump> those_over(std::vector<RoughLump> lumps, double RoughLump::*measure, double limit) {
+  std::erase_if(lumps, [&](const RoughLump& one) { return !(one.*measure > limit); });
+  std::ranges::stable_sort(lumps, std::greater(), measure);
+  return lumps;
 }
 
 // A leaf that is evenly filled has a radius of half its width, and its eight parts are a quarter as rough. But a few
@@ -172,16 +195,25 @@ CensusTree::Zoom zoom_into(const RoughLump& rough, const CensusTree& tree) {
   return {lump.leaf, lump.centre, 2 * lump.radius, std::min(width, half_width)};
 }
 
-// Splits as many of the roughest as there is room for. Returns false if that changes nothing.
-bool refine(std::vector<Family>& families, std::span<const RoughLump> rough) {
+// Splits the cells that hold the lump's centre, down to about the distance of its other particles from the heaviest.
+CensusTree::Zoom part_heaviest(const RoughLump& grainy, const CensusTree& tree) {
+  const Lump& lump = grainy.lump;
+  const double half_width = std::ldexp(0.5, tree.leaves[lump.leaf].width_bits);
+  const double share_of_others = std::max(1 - lump.heaviest / lump.mass, 0x1p-52);
+  return {lump.leaf, lump.centre, 0, std::min(lump.radius * std::sqrt(2 / share_of_others), half_width)};
+}
+
+// Splits as many of the first as there is room for. Returns false if that changes nothing.
+bool refine(std::vector<Family>& families, std::span<const RoughLump> rough, decltype(zoom_into) zoom,
+            size_t most_cells) {
   for (; !rough.empty(); rough = rough.first(rough.size() / 2)) {
     std::vector<std::vector<CensusTree::Zoom>> zooms(families.size());
-    for (const RoughLump& one : rough) zooms[one.family].push_back(zoom_into(one, *families[one.family].tree));
+    for (const RoughLump& one : rough) zooms[one.family].push_back(zoom(one, *families[one.family].tree));
     std::vector<Bytes> trees;
     size_t split_cells = 0;
     for (size_t i = 0; i < families.size(); ++i)
       split_cells += trees.emplace_back(families[i].tree->refined(zooms[i])).size();
-    if (split_cells > kMaxSplitCells) continue;
+    if (split_cells > most_cells) continue;
     for (size_t i = 0; i < families.size(); ++i) {
       if (trees[i] != families[i].census.tree()) families[i].tree.reset();
       families[i].census.set_tree(trees[i]);
@@ -208,10 +240,16 @@ double fit(StepReader& reader, const GridBox& region, pb::MassModel& model) {
     bool is_refined = false;
     reader.compute(kItemsInLeaf * lumps, [&] {
       model = model_of(reader.physics(), families);
-      const std::vector<RoughLump> rough = find_rough_lumps(model, families, region);
+      const std::vector<RoughLump> judged = judge_lumps(model, families, region);
+      const std::vector<RoughLump> rough = those_over(judged, &RoughLump::roughness, kWantedRoughness);
+      const std::vector<RoughLump> grainy = those_over(judged, &RoughLump::graininess, kWantedGraininess);
       roughness = rough.empty() ? 0 : rough.front().roughness;
       // A few leaves that are just over the limit are not worth another census.
-      is_refined = roughness > 2 * kWantedRoughness && round < kMaxRounds && refine(families, rough);
+      const bool is_rough = roughness > 2 * kWantedRoughness;
+      const bool is_grainy = !grainy.empty() && grainy.front().graininess > 2 * kWantedGraininess;
+      is_refined =
+          round < kMaxRounds && ((is_rough && refine(families, rough, zoom_into, kMaxSplitCells)) ||
+                                 (is_grainy && refine(families, grainy, part_heaviest, kMaxSplitCellsForGrains)));
     });
     spdlog::debug("census {} of the mass has {} lumps, with a roughness of {:.2g}", round, lumps, roughness);
     if (!is_refined) return roughness;

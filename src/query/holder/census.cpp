@@ -12,7 +12,16 @@ using Corner = CensusTree::Corner;
 // A leaf's words. Offsets are from its low corner, in units of its width, and are weighted by mass.
 enum Word : uint8_t { kCount, kMass, kSquaredMass, kOffsetX, kOffsetY, kOffsetZ, kSquaredOffset, kWordsInLeaf };
 // These follow if the census names loners. They sum the very bits of the massive particles, and may wrap round.
-enum LonerWord : uint8_t { kMassiveCount = kWordsInLeaf, kMassBits, kPlaceX, kPlaceY, kPlaceZ, kWordsWithLoners };
+// The last is no sum, but the bits of the greatest mass.
+enum LonerWord : uint8_t {
+  kMassiveCount = kWordsInLeaf,
+  kMassBits,
+  kPlaceX,
+  kPlaceY,
+  kPlaceZ,
+  kGreatestMass,
+  kWordsWithLoners
+};
 
 size_t words_in_leaf(const pb::Census& census) {
   return census.names_loners() ? size_t{kWordsWithLoners} : size_t{kWordsInLeaf};
@@ -167,6 +176,7 @@ std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, con
     }
     const double rounding = std::clamp(static_cast<double>(words[kMassiveCount]) / weight, 0x1p-48, 1.0);
     if (leaf.width_bits > 0) lump.radius = width * std::sqrt(std::max(variance, rounding));
+    lump.heaviest = std::min(std::bit_cast<double>(words[kGreatestMass]), lump.mass);
     lumps.push_back(lump);
   }
   return lumps;
@@ -238,12 +248,14 @@ uint32_t LeafFinder::find(const Corner& position) {
     if (words_in_leaf_ == kWordsInLeaf || particles.mass[i] == 0) continue;
     words[kMassiveCount] += 1;
     words[kMassBits] += std::bit_cast<uint64_t>(particles.mass[i]);
+    words[kGreatestMass] = std::max(words[kGreatestMass], std::bit_cast<uint64_t>(particles.mass[i]));
     for (int axis = 0; axis < 3; ++axis) words[kPlaceX + axis] += position[axis];
   }
 }
 
 Bytes CensusTaker::encode_sums() const {
-  return driftwell::encode_sums(words_.size(), words_, 0, words_.size(), {}, {});
+  return driftwell::encode_sums(words_.size(), words_, 0, words_.size(), {}, {},
+                                words_in_leaf_ == kWordsWithLoners ? kWordsWithLoners : 0);
 }
 
 }  // namespace driftwell

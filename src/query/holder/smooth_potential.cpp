@@ -24,6 +24,8 @@ constexpr double kNearShareOfWidth = 1.0 / 256;
 constexpr int kScaledWidthBits = -28;
 // A source is interpolated if that errs by less than this share of the potential.
 constexpr double kInterpolationError = 5e-5;
+// A cell is opened if `omitted_depth` is over this share of the potential. Its error is mostly a tenth of that.
+constexpr double kMostOmitted = 1e-3;
 // Chebyshev's nodes for a parabola are a leaf's middle, and this share of its width to either side.
 constexpr double kNodeSpacing = 0.4330127018922193;
 
@@ -75,6 +77,7 @@ SmoothPotential::SmoothPotential(const pb::MassModel& model, double opening)
                    .mass = given.masses(i) / physics_.grid.mass_scale,
                    .reach = kReachInRadii * radius,
                    .squared_support = radius * radius / kSquaredRadiusOfSpline};
+      leaves[i].squared_masses = leaves[i].mass * leaves[i].mass;
       for (int axis = 0; axis < 3; ++axis) leaves[i].centre[axis] += given.offsets(3 * i + axis);
       family.cell_of_leaf[given.leaves(i)] = i;
     }
@@ -103,6 +106,7 @@ void SmoothPotential::add_cells(Family& family, uint32_t child, std::span<const 
   };
   for_children([&](const Cell& part, const Vector&) {
     cell.mass += part.mass;
+    cell.squared_masses += part.squared_masses;
     for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = std::min(cell.centre[axis], part.centre[axis]);
   });
   Vector shift{};
@@ -121,49 +125,83 @@ void SmoothPotential::add_cells(Family& family, uint32_t child, std::span<const 
   });
 }
 
-void SmoothPotential::list_sources(const Group& group, uint8_t type) {
-  const CensusTree::Leaf& leaf = *group.first;
+// The size of the terms beyond a cell's quadrupole. Those of many like leaves mostly cancel, and those of a few heavy
+// ones do not.
+double SmoothPotential::omitted_depth(const Cell& cell, double squared_distance) {
+  const double squared_opening = cell.reach * cell.reach / squared_distance;
+  return squared_opening * std::sqrt(cell.squared_masses * squared_opening / squared_distance);
+}
+
+// Lists the cell `first` of the family, or as many of its descendants as stand for it well enough.
+void SmoothPotential::add_sources(const Family& family, uint32_t first, uint32_t own, double most_error) {
+  const CensusTree::Leaf& leaf = *group_.first;
   const double width = std::ldexp(1, leaf.width_bits);
+  const double softening = std::max(std::max(family.softening, group_.second) / physics_.grid.position_unit, 1.0);
+  const double squared_core = physics_.kernel == Kernel::plummer ? softening * softening : 0;
+  const double support = physics_.kernel == Kernel::plummer ? 1 : kSupportInSoftenings * softening;
+  for (uint32_t index = first; index < family.cells[first].end;) {
+    const Cell& cell = family.cells[index];
+    const Vector offset = difference(cell.centre, leaf.low);
+    double squared_gap = 0;
+    for (const double along : offset) {
+      const double outside = std::max({-along, along - width, 0.0});
+      squared_gap += outside * outside;
+    }
+    const double squared_distance = squared_gap + squared_core;
+    const bool is_leaf = cell.end == index + 1, has_own = own >= index && own < cell.end;
+    const bool is_distant = cell.reach * cell.reach < opening_ * opening_ * squared_distance &&
+                            (cell.reach + support) * (cell.reach + support) < squared_distance &&
+                            (std::isinf(most_error) || omitted_depth(cell, squared_distance) <= most_error);
+    if (!is_leaf && (has_own || !is_distant)) {
+      ++index;
+      continue;
+    }
+    const double inverse_support = is_leaf ? 1 / std::sqrt(support * support + cell.squared_support) : 1;
+    sources_.push_back({&family, &cell, squared_core, inverse_support, has_own, offset, squared_gap});
+    index = cell.end;
+  }
+}
+
+// The geometry alone gives a first list. That shows the potential's depth, and so which of its cells err too much.
+void SmoothPotential::list_sources(const Group& group, uint8_t type) {
   group_ = group;
   sources_.clear();
   for (Family& family : families_) {
-    const double softening = std::max(std::max(family.softening, group.second) / physics_.grid.position_unit, 1.0);
-    const double squared_core = physics_.kernel == Kernel::plummer ? softening * softening : 0;
-    const double support = physics_.kernel == Kernel::plummer ? 1 : kSupportInSoftenings * softening;
     const bool is_own_family = (family.types >> type & 1) != 0;
-    const uint32_t own = is_own_family ? family.cell_of_leaf[family.finder.find(leaf.low)] : kNoCell;
-    for (uint32_t index = 0; index < family.cells.size();) {
-      const Cell& cell = family.cells[index];
-      const Vector offset = difference(cell.centre, leaf.low);
-      double squared_gap = 0;
-      for (const double along : offset) {
-        const double outside = std::max({-along, along - width, 0.0});
-        squared_gap += outside * outside;
-      }
-      const bool is_leaf = cell.end == index + 1, has_own = own >= index && own < cell.end;
-      const bool is_distant = cell.reach * cell.reach < opening_ * opening_ * (squared_gap + squared_core) &&
-                              (cell.reach + support) * (cell.reach + support) < squared_gap + squared_core;
-      if (!is_leaf && (has_own || !is_distant)) {
-        ++index;
-        continue;
-      }
-      const double inverse_support = is_leaf ? 1 / std::sqrt(support * support + cell.squared_support) : 1;
-      sources_.push_back({&cell, squared_core, inverse_support, has_own, offset, squared_gap});
-      index = cell.end;
-    }
+    const uint32_t own = is_own_family ? family.cell_of_leaf[family.finder.find(group.first->low)] : kNoCell;
+    if (!family.cells.empty()) add_sources(family, 0, own, INFINITY);
   }
+  if (opening_ > kUsualOpening) return;
+  const double most_error = kMostOmitted * least_depth();
+  for (size_t i = sources_.size(); i-- > 0;) {
+    const Source source = sources_[i];
+    const auto index = static_cast<uint32_t>(source.cell - source.family->cells.data());
+    const bool is_leaf = source.cell->end == index + 1;
+    if (is_leaf || omitted_depth(*source.cell, source.squared_gap + source.squared_core) <= most_error) continue;
+    sources_[i] = sources_.back();
+    sources_.pop_back();
+    add_sources(*source.family, index, kNoCell, most_error);
+  }
+}
+
+// Of the length over which a source's potential changes within the leaf.
+double SmoothPotential::squared_length(const Source& source) {
+  return source.squared_gap + source.squared_core + 0.25 / (source.inverse_support * source.inverse_support);
+}
+
+// Anywhere in the group's leaf.
+double SmoothPotential::least_depth() const {
+  const double width = std::ldexp(1, group_.first->width_bits);
+  double depth = 0;
+  for (const Source& source : sources_) {
+    if (!source.is_own) depth += source.cell->mass / (std::sqrt(squared_length(source)) + width);
+  }
+  return depth;
 }
 
 void SmoothPotential::divide_sources() {
   const double width = std::ldexp(1, group_.first->width_bits), nearest = kNearShareOfWidth * width;
-  // The length over which a source's potential changes within the leaf.
-  const auto squared_length = [&](const Source& source) {
-    return source.squared_gap + source.squared_core + 0.25 / (source.inverse_support * source.inverse_support);
-  };
-  double least_depth = 0;
-  for (const Source& source : sources_) {
-    if (!source.is_own) least_depth += source.cell->mass / (std::sqrt(squared_length(source)) + width);
-  }
+  const double most_error = kInterpolationError * least_depth();
   near_.clear();
   sharp_.start(*group_.first);
   gentle_.start(*group_.first);
@@ -174,7 +212,7 @@ void SmoothPotential::divide_sources() {
     }
     // A parabola misses 1 / d by up to width^3 / (32 d^4).
     const double squared = squared_length(source), error = source.cell->mass * width * width * width / 32;
-    (error < kInterpolationError * least_depth * squared * squared ? gentle_ : sharp_).add(source);
+    (error < most_error * squared * squared ? gentle_ : sharp_).add(source);
   }
   for (size_t node = 0; node < depths_at_nodes_.size(); ++node) {
     const auto place = [&](size_t digits) {

@@ -17,7 +17,8 @@ class SmoothPotential {
   // Keeps the quadrupoles' error below that of the smoothing.
   static constexpr double kUsualOpening = 0.6;
 
-  // A cell acts as a whole if its size is less than `opening` times its distance. Throws DataError on nonsense.
+  // A cell acts as a whole if its size is less than `opening` times its distance, and up to the usual opening only if
+  // it is smooth enough. Throws DataError on nonsense.
   explicit SmoothPotential(const pb::MassModel& model, double opening = kUsualOpening);
 
   const Physics& physics() const { return physics_; }
@@ -35,6 +36,7 @@ class SmoothPotential {
   struct Cell {
     Corner centre{};
     double mass = 0;
+    double squared_masses = 0;        // The sum over its leaves.
     double reach = 0;                 // Of its mass, from the centre.
     double squared_support = 0;       // Of a leaf's cloud.
     std::array<double, 6> moments{};  // Of the leaves' centres: the means of xx, yy, zz, xy, xz and yz.
@@ -52,6 +54,7 @@ class SmoothPotential {
   };
   // A cell as the particles of one leaf feel it.
   struct Source {
+    const Family* family;
     const Cell* cell;
     double squared_core;
     double inverse_support;
@@ -82,6 +85,10 @@ class SmoothPotential {
 
   static void add_cells(Family& family, uint32_t child, std::span<const Cell> leaves);
   void list_sources(const Group& group, uint8_t type);
+  void add_sources(const Family& family, uint32_t first, uint32_t own, double most_error);
+  static double squared_length(const Source& source);
+  static double omitted_depth(const Cell& cell, double squared_distance);
+  double least_depth() const;
   void divide_sources();
   double depth_at(const Corner& position, double own_mass) const;
 

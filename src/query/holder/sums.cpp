@@ -91,9 +91,13 @@ uint64_t take_value(ByteReader& in, unsigned bytes) {
   return value;
 }
 
-void add_words(ByteView bytes, std::vector<uint64_t>& words) {
+void add_words(ByteView bytes, uint8_t greatest_of, std::vector<uint64_t>& words) {
   ByteReader in(bytes);
   uint64_t unit = 1;
+  const auto add = [&](size_t index, uint64_t value) {
+    const bool is_sum = greatest_of == 0 || (index + 1) % greatest_of != 0;
+    words[index] = is_sum ? words[index] + value : std::max(words[index], value);
+  };
   for (size_t index = 0; !in.done();) {
     const auto tag = in.get<uint8_t>();
     const unsigned code = tag & ((1 << kCodeBits) - 1);
@@ -102,9 +106,9 @@ void add_words(ByteView bytes, std::vector<uint64_t>& words) {
     if (code == kNewUnit) {
       unit = in.get<uint64_t>();
     } else if (code < kNewUnit) {
-      words[index++] += take_value(in, code + kMinRawBytes);
+      add(index++, take_value(in, code + kMinRawBytes));
     } else {
-      words[index++] += unit * (code < kInOneByte ? code - kNewUnit : take_value(in, code == kInTwoBytes ? 2 : 1));
+      add(index++, unit * (code < kInOneByte ? code - kNewUnit : take_value(in, code == kInTwoBytes ? 2 : 1)));
     }
   }
 }
@@ -123,6 +127,7 @@ struct Sections {
       for (uint64_t& word : per_particle) word = groups.get<uint64_t>();
       counted.emplace_back(std::move(per_particle), groups.get_bytes());
     }
+    if (!in.done()) greatest_of = in.get<uint8_t>();
   }
 
   void add_moments_to(std::vector<ReproducibleSum>& sums) const {
@@ -134,13 +139,15 @@ struct Sections {
     }
   }
 
-  void add_words_to(std::vector<uint64_t>& sums) const {
-    sums.resize(std::max(sums.size(), word_count));
-    add_words(words, sums);
+  void add_words_to(Sums& sums) const {
+    sums.words.resize(std::max(sums.words.size(), word_count));
+    sums.greatest_of = std::max(sums.greatest_of, greatest_of);
+    add_words(words, sums.greatest_of, sums.words);
   }
 
   uint64_t word_count;
   uint64_t moment_count;
+  uint8_t greatest_of = 0;
   ByteView moments;
   ByteView words;
   std::vector<std::pair<std::vector<uint64_t>, ByteView>> counted;  // As in EqualParticles.
@@ -149,7 +156,8 @@ struct Sections {
 }  // namespace
 
 Bytes encode_sums(size_t word_count, std::span<const uint64_t> words, size_t first, size_t end,
-                  std::span<const ReproducibleSum> moments, std::span<const EqualParticles> counted) {
+                  std::span<const ReproducibleSum> moments, std::span<const EqualParticles> counted,
+                  uint8_t greatest_of) {
   ByteWriter out;
   out.put<uint64_t>(word_count);
   out.put<uint64_t>(moments.size());
@@ -168,6 +176,7 @@ Bytes encode_sums(size_t word_count, std::span<const uint64_t> words, size_t fir
     groups.put_bytes(group.counts);
   }
   out.put_bytes(groups.take());
+  if (greatest_of != 0) out.put(greatest_of);
   return out.take();
 }
 
@@ -179,20 +188,21 @@ Bytes merge_sums(std::span<const ByteView> encoded) {
     const Sections sections(each);
     word_count = std::max(word_count, sections.word_count);
     sections.add_moments_to(uncounted.moments);
-    if (!sections.words.empty()) sections.add_words_to(uncounted.words);
+    if (!sections.words.empty()) sections.add_words_to(uncounted);
     for (const auto& [words, counts] : sections.counted) counts_by_words[words].push_back(counts);
   }
   std::vector<EqualParticles> counted;
   for (const auto& [words, counts] : counts_by_words) counted.push_back({words, merge_counts(counts)});
-  return encode_sums(word_count, uncounted.words, 0, uncounted.words.size(), uncounted.moments, counted);
+  return encode_sums(word_count, uncounted.words, 0, uncounted.words.size(), uncounted.moments, counted,
+                     uncounted.greatest_of);
 }
 
-Bytes Sums::encode() const { return encode_sums(words.size(), words, 0, words.size(), moments, {}); }
+Bytes Sums::encode() const { return encode_sums(words.size(), words, 0, words.size(), moments, {}, greatest_of); }
 
 void Sums::add(ByteView encoded) {
   const Sections sections(encoded);
   sections.add_moments_to(moments);
-  sections.add_words_to(words);
+  sections.add_words_to(*this);
   for (const auto& [per_particle, counts] : sections.counted) add_counts(counts, per_particle, words);
 }
 

@@ -13,6 +13,7 @@ constexpr size_t kMaxMomentsInAllCells = 1 << 18;  // They take 16 MiB.
 struct Sums {
   std::vector<uint64_t> words;  // Counts and fixed-point masses. Runs of zeros cost nothing to send.
   std::vector<ReproducibleSum> moments;
+  uint8_t greatest_of = 0;  // If not 0, the last of every so many words is the greatest value, and no sum.
 
   Bytes encode() const;
   // Adds encoded sums, growing to their size. Throws DataError on bad bytes.
@@ -29,7 +30,8 @@ struct EqualParticles {
 // The same as Sums::encode, when all the words outside [first, end) are known to be zero. `counted` adds to the words.
 // `words` may end at `end`, and `word_count` is their whole number.
 Bytes encode_sums(size_t word_count, std::span<const uint64_t> words, size_t first, size_t end,
-                  std::span<const ReproducibleSum> moments, std::span<const EqualParticles> counted);
+                  std::span<const ReproducibleSum> moments, std::span<const EqualParticles> counted,
+                  uint8_t greatest_of = 0);
 
 // Adds up encoded sums, without decoding the counts in them. Throws DataError on bad bytes.
 Bytes merge_sums(std::span<const ByteView> encoded);

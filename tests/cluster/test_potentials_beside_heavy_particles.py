@@ -1,0 +1,59 @@
+"""The quantity `potential` has the well of every heavy particle, whatever their number, type and masses."""
+
+from pathlib import Path
+from typing import Any, Callable
+
+import numpy as np
+import pytest
+
+from support.program import driftwell
+from support.queries import arrays
+from support.snapshots import Snapshot, read_hdf5, write_hdf5
+from support.workloads import Workload, blob, on_spheres
+
+NEIGHBOUR = 1e-6  # Its mass.
+
+def with_retinue(rng: np.random.Generator, heavy: Snapshot) -> Snapshot:
+    """Gives each of the first hundred a light neighbour within its softening."""
+    places = heavy.position[:100]
+    return heavy + Snapshot.of(places + on_spheres(rng, np.full(len(places), 0.01)), 0, NEIGHBOUR)
+
+
+def among_stars(count: int, mass: float, type: int) -> Callable[[np.random.Generator], Snapshot]:
+    return lambda rng: with_retinue(rng, blob(rng, count, mass, type=type)) + blob(rng, 30_000)
+
+
+def pairs(rng: np.random.Generator) -> Snapshot:
+    first = blob(rng, 800, 5)
+    return first + Snapshot.of(first.position + on_spheres(rng, np.full(len(first), 0.02)), 1, first.mass) + blob(rng, 30_000)
+
+
+def dominant(rng: np.random.Generator) -> Snapshot:
+    return Snapshot.of([[1, 1, 1], [2, 1.5, 1], [2, 1.6, 1.2]], 0, [500, 200, 50], 5) + blob(rng, 20_000, 1, 3)
+
+
+CASES = {"few of the stars' type": among_stars(20, 0.2, 1), "thousands of holes": among_stars(3000, 20, 5),
+         "equal pairs": pairs, "heavier than all the rest": dominant}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_the_potential_has_its_promised_accuracy(case: str, start_pool: Any, tmp_path: Path) -> None:
+    snapshot = CASES[case](np.random.default_rng(4))
+    workload = Workload(snapshot, [0, 0.01, 0, 0, 0, 0.005], 1e-9)
+    flags = "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *workload.flags(), "--steps", 0
+    driftwell("evolve", *flags, "--accuracy", 1e-4, "--forces", "--threads", 2, "--out", tmp_path / "true.hdf5")
+    world = read_hdf5(tmp_path / "true.hdf5")
+    pool = start_pool(*flags, "--stay", "--servers", 2)
+    pool.wait_for_step(0)
+
+    # Close neighbours share a bin, which shows an error that they share. Most other bins have one particle.
+    found = arrays(pool, "histogram", x="x", xrange=[-15, 15], xbins=256, y="y", yrange=[-15, 15], ybins=256,
+                   mean="potential")
+    edges, filled = (found["x_edges"], found["y_edges"]), found["count"] > 0
+    true = np.histogram2d(*world.position.T[:2], edges, weights=world.mass * world.potential)[0]
+    errors = np.abs(found["mean_potential"][filled] * found["mass"][filled] / true[filled] - 1)
+    assert np.median(errors) < 2e-4 and np.quantile(errors, 0.99) < 1e-3 and errors.max() < 5e-3
+
+    for i in np.flatnonzero(world.mass == NEIGHBOUR)[:10]:
+        one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
+        assert one["mean_potential"][0] == pytest.approx(world.potential[i], rel=4e-3)
