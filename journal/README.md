@@ -28,6 +28,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
 - [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
+- [Trying the default step](trying-the-default-step.md): trial orbits in external potentials, and what an error of the energy is a share of.
 - [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, and why the holes recoil in every substep.
 - [Pipelines and lean multipoles](pipelines.md): a tenth off the step at the same accuracy, nine things that lost, and the roofline that is left.
 - [Stalls and turns](stalls-and-turns.md): where a small pool's step goes, a few per cent off the pass, and turns that end when mail comes.

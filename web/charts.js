@@ -17,24 +17,26 @@ const OTHER_PHASE_COLOUR = '#66708f';
 
 const inErg = (energy, units) => energy * units.mass_g * units.velocity_cm_s ** 2;
 
-// The relative change since the first commit. A branch may have other physics and units than its parent, so the jump
-// after each of the steps in `branchings` is left out.
-function changes(commits, valueOf, branchings) {
+// The change since the first commit, over `scaleOf` the two. A branch may have other physics and units than its parent,
+// so the jump after each of the steps in `branchings` is left out.
+function changes(commits, valueOf, scaleOf, branchings) {
   let first = commits[0], before = 0, change = 0;
   return commits.map((commit, i) => {
     if (branchings.some((step) => commits[i - 1]?.step <= step && step < commit.step)) [first, before] = [commit, change];
-    return (change = before + (valueOf(commit) - valueOf(first)) / Math.abs(valueOf(first)));
+    return (change = before + (valueOf(commit) - valueOf(first)) / scaleOf(first, commit));
   });
 }
 
+const spinOf = (commit) => Math.hypot(...commit.angular_momentum);
+
 // Each has its label for numbers, and its values from the commits, the run's units and the branchings.
 const QUANTITIES = {
-  'Energy error': [scientific, (commits, _, branchings) => changes(commits, ({energy}) => energy, branchings)],
+  'Energy error': [scientific, (commits, _, branchings) =>
+    changes(commits, ({energy}) => energy, (first, now) => Math.max(first.energy_scale, now.energy_scale), branchings)],
   'Kinetic (erg)': [scientific, (commits, units) => commits.map(({kinetic}) => inErg(kinetic, units))],
   'Potential (erg)': [scientific, (commits, units) => commits.map(({potential}) => inErg(potential, units))],
   'Virial ratio': [figure, (commits) => commits.map(({kinetic, potential}) => -2 * kinetic / potential)],
-  'Change of |L|': [scientific, (commits, _, branchings) =>
-    changes(commits, (one) => Math.hypot(...one.angular_momentum), branchings)],
+  'Change of |L|': [scientific, (commits, _, branchings) => changes(commits, spinOf, spinOf, branchings)],
 };
 find('#quantity').append(...Object.keys(QUANTITIES).map((name) => element('option', {}, name)));
 

@@ -23,7 +23,8 @@ PROGRESS_EVERY_S = 1
 ENDED = "finished", "stopped", "failed"
 # Columns of the history: the name here, and the name in a commit.
 HISTORY = {"step": "step", "time": "time", "kinetic_energy": "kinetic", "potential_energy": "potential",
-           "energy": "energy", "momentum": "momentum", "angular_momentum": "angular_momentum", "interval": "interval_s"}
+           "energy": "energy", "energy_scale": "energy_scale", "momentum": "momentum",
+           "angular_momentum": "angular_momentum", "interval": "interval_s"}
 
 
 def connect(url=None, token=None, ca=None, patience_s=120, progress=True, run=None):
@@ -137,8 +138,9 @@ class Run(Step):
         return [entry["step"] for entry in self._get("steps")["kept"] if entry["scheduled"]]
 
     def history(self, first=1, points=5000):
-        """`step`, `time`, `kinetic_energy`, `potential_energy`, `energy`, `momentum`, `angular_momentum`, and the
-        `interval` that each step took, for at most `points` steps from `first` on. A first step has no energies."""
+        """`step`, `time`, `kinetic_energy`, `potential_energy`, `energy`, `energy_scale`, `momentum`,
+        `angular_momentum`, and the `interval` that each step took, for at most `points` steps from `first` on.
+        A first step has no energies."""
         if self.id is None:
             self.status()
         page = self._get("history", **{"from": max(first, 1)}, points=points)

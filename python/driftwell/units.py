@@ -24,7 +24,7 @@ DIMENSIONS = {
     **dict.fromkeys(["radial_velocity", "radial_dispersion", "tangential_speed"], VELOCITY),
     **dict.fromkeys(["time", "times"], TIME),
     **dict.fromkeys(["density", "densities"], DENSITY),
-    **dict.fromkeys(["kinetic_energy", "potential_energy", "energy"], ENERGY),
+    **dict.fromkeys(["kinetic_energy", "potential_energy", "energy", "energy_scale"], ENERGY),
     **dict.fromkeys(["exact", "applied", "acceleration", "inward_acceleration"], ACCELERATION),
     "surface_density": (-2, 1, 0),
     "potential": (0, 0, 2),

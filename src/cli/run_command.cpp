@@ -315,8 +315,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   StepPrinter::Options printing{options.json, run.start_time(), run.physics().dt(), options.run.steps, options.started};
   printing.substeps = from_wire(run.physics()).substeps;
   printing.start_step = run.start_time_step();
-  if (const pb::Commit* one = history.find(Step{run.first_step() + 1}))
-    printing.first_energy = one->kinetic() + one->potential();
+  if (const pb::Commit* one = history.find(Step{run.first_step() + 1})) printing.first_energy.emplace(*one);
   RunWatch watch(folder, servers, *feed, log, printing);
   if (started.is_brought_back) {
     std::set<Step> steps = lasting_steps(started.record.config, run.id(), first);

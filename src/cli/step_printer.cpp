@@ -5,7 +5,6 @@
 
 #include <cmath>
 
-#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/standing.h"
 #include "query/alerts.h"
 #include "query/records.h"
@@ -47,6 +46,8 @@ void StepPrinter::print(const pb::Commit& commit, const pb::Standing& standing) 
   recent_wall_s_.push_back(wall_s);
   if (recent_wall_s_.size() > kStepsInRate + 1) recent_wall_s_.pop_front();
 
+  if (has_diagnostics(commit) && !options_.first_energy) options_.first_energy.emplace(commit);
+
   clear_progress();
   if (options_.json) {
     fmt::print("{}\n", json_line(commit, standing, time_of(commit), wall_s));
@@ -72,9 +73,7 @@ void StepPrinter::print_text(const pb::Commit& commit) {
   std::string line = fmt::format("step {}  time {:.6g}", commit.step(), time_of(commit));
   if (has_diagnostics(commit)) {
     const double energy = commit.kinetic() + commit.potential();
-    if (!options_.first_energy) options_.first_energy = energy;
-    const double first = *options_.first_energy;
-    const double drift = first == 0 ? 0 : (energy - first) / std::abs(first);
+    const double drift = options_.first_energy->error_of(commit);
     line += fmt::format("  energy {:.6e} ({:+.1e})  momentum {:.2e}  angular momentum {:.5e}", energy, drift,
                         length(commit.momentum()), length(commit.angular_momentum()));
   } else {
@@ -92,16 +91,15 @@ void StepPrinter::warn_if_coarse(const pb::Commit& commit) {
                commit.step(), advised);
 }
 
-// A step between the advised one and a coarse one ruins some runs and not others, and the energy tells which.
+// The advised step is a rule of thumb, which a run can keep and still be ruined. The energy tells.
 void StepPrinter::warn_if_energy_drifts(const pb::Commit& commit) {
-  if (!has_diagnostics(commit) || warned_of_energy_ || warned_at_dt_) return;
-  if (!first_printed_energy_) first_printed_energy_ = energy_of(commit);
+  if (!has_diagnostics(commit) || warned_of_energy_) return;
   worst_over_advised_ = std::max(worst_over_advised_, dt_over_advised(options_.dt, commit));
-  const double change = change_of_energy(*first_printed_energy_, commit);
-  if (worst_over_advised_ <= 1 || change <= kMostChangeOfEnergy) return;
+  if (!options_.first_energy->is_lost_by(commit)) return;
   warned_of_energy_ = true;
-  spdlog::warn("the energy has changed by {:.1f}% at step {}, since --dt {:g} is too long: {:.2g} would suit the run",
-               100 * change, commit.step(), options_.dt, std::abs(options_.dt) / worst_over_advised_);
+  spdlog::warn("the energy has changed by {:.1f}% at step {}, since --dt {:g} is too long: try {:.2g} or less",
+               100 * std::abs(options_.first_energy->error_of(commit)), commit.step(), options_.dt,
+               std::abs(options_.dt) / std::max(worst_over_advised_, 2.0));
 }
 
 void StepPrinter::draw_progress(const pb::Commit& commit) {

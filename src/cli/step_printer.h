@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "proto/pool.pb.h"
 
 namespace driftwell {
@@ -25,7 +26,7 @@ class StepPrinter {
     std::optional<uint64_t> last_step;
     Clock::time_point started = Clock::now();  // When the command began.
     uint32_t substeps = 1;
-    std::optional<double> first_energy;  // Of step 1, if that is not among the steps to print.
+    std::optional<FirstEnergy> first_energy;  // Of step 1, if that is not among the steps to print.
     uint64_t start_step = 0;
   };
 
@@ -35,7 +36,7 @@ class StepPrinter {
   StepPrinter& operator=(const StepPrinter&) = delete;
 
   // Call once for each step, in order. Also warns, seldom, when the step or the grid is too coarse for the
-  // accelerations, when a long step has changed the energy, and when the steps cease to be sound.
+  // accelerations, when the energy is lost, and when the steps cease to be sound.
   void print(const pb::Commit& commit, const pb::Standing& standing = {});
   // Call before writing anything else to the terminal. The next step draws the line again.
   void clear_progress();
@@ -49,7 +50,6 @@ class StepPrinter {
 
   Options options_;
   std::optional<double> warned_at_dt_;
-  std::optional<double> first_printed_energy_;
   double worst_over_advised_ = 0;
   bool warned_of_energy_ = false;
   std::deque<double> recent_wall_s_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 #include "dynamics/conversions.h"
 #include "dynamics/external_field.h"
@@ -86,17 +87,22 @@ uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64
 
 constexpr uint32_t kFirstVersionThatSeesCores = 11;
 
-// Adds to each particle's term of the potential energy, and returns the greatest sharpness of the external field.
+// Adds to each particle's term of the potential energy, sets that of the virial, and returns the greatest sharpness of
+// the external field.
 double add_external_terms(const Physics& physics, const Particles& particles, size_t begin, size_t end,
-                          const Diagnostics::Velocities& before, std::span<double> potential_terms) {
+                          const Diagnostics::Velocities& before, std::span<double> potential_terms,
+                          std::span<double> virial_terms) {
   static_assert(Diagnostics::kBlockParticles <= ExternalField::kMaxParticles);
   const ExternalField field(physics, particles, begin, end);
   const ForceUnits units = force_units(physics);
   // The sum is halved at the end, since it meets each pair of particles twice. It meets this energy only once.
   const double energy_weight = 2 / physics.grid.mass_scale / units.potential;
   const double sharpness_unit = physics.grid.position_unit / units.acceleration;
-  for (size_t i = 0; i < end - begin; ++i)
+  for (size_t i = 0; i < end - begin; ++i) {
+    const auto along = [&](int axis) { return field.position[axis][i] * field.acceleration[axis][i]; };
+    virial_terms[i] = potential_terms[i] + particles.mass[begin + i] * energy_weight * (along(0) + along(1) + along(2));
     potential_terms[i] += particles.mass[begin + i] * energy_weight * field.potential[i];
+  }
   double sharpest = 0;
   // The lower of the two, since the other may come from a kick that was far too strong.
   const auto squared_speed = [&](size_t i) {
@@ -187,12 +193,13 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
   measured.sharpest_ = chosen_simd_target() == HWY_AVX2 ? vectorized([&] { return set_terms(ByHalves()); })
                                                         : vectorized([&] { return set_terms(Directly()); });
   if (!physics.external.empty()) {
-    const double external_sharpest = add_external_terms(physics, particles, begin, end, before, terms[kPotential]);
+    const double external_sharpest =
+        add_external_terms(physics, particles, begin, end, before, terms[kPotential], terms[kVirial]);
     measured.sharpest_ = std::max(measured.sharpest_, external_sharpest);
   }
-  for (int k = 0; k < kQuantities; ++k) {
+  for (int k = 0; k < (physics.external.empty() ? kVirial : kQuantities); ++k) {
     // The sums leave the memory idle, so each fetches a little of the next block.
-    constexpr size_t kShare = kBlockParticles / kQuantities;
+    constexpr size_t kShare = kBlockParticles / kVirial;
     prefetch(all_forces, end + k * kShare, kShare);
     measured.sums_[k] = ReproducibleSum::of({terms[k].data(), forces.size()});
   }
@@ -206,6 +213,7 @@ void Diagnostics::allow_for(const Physics& physics, double sharpness) {
 
 Diagnostics& Diagnostics::operator+=(const Diagnostics& other) {
   for (int k = 0; k < kQuantities; ++k) sums_[k] += other.sums_[k];
+  for (size_t k = 0; k < opening_sums_.size(); ++k) opening_sums_[k] += other.opening_sums_[k];
   sharpest_ = std::max(sharpest_, other.sharpest_);
   coarse_kicks_ += other.coarse_kicks_;
   earlier_coarse_kicks_.resize(std::max(earlier_coarse_kicks_.size(), other.earlier_coarse_kicks_.size()));
@@ -216,6 +224,7 @@ Diagnostics& Diagnostics::operator+=(const Diagnostics& other) {
 
 void Diagnostics::add_substep(const Physics& physics, const Diagnostics& next) {
   sums_ = next.sums_;
+  if (!std::exchange(has_begun_, true)) opening_sums_ = {sums_[kKinetic], sums_[kPotential]};
   sharpest_ = std::max(sharpest_, next.sharpest_);
   if (physics.substeps > 1 && physics.version > kLastVersionWithOneCount)
     earlier_coarse_kicks_.push_back(coarse_kicks_);
@@ -227,8 +236,18 @@ Conserved Diagnostics::result(const Physics& physics) const {
   const ForceUnits units = force_units(physics);
   const double momentum_unit = grid.mass_scale * grid.velocity_unit;
   Conserved conserved;
-  conserved.kinetic = 0.5 * sums_[kKinetic].value() * grid.velocity_unit * momentum_unit;
-  conserved.potential = 0.5 * sums_[kPotential].value() * units.potential * grid.mass_scale;
+  const auto kinetic = [&](const ReproducibleSum& sum) {
+    return 0.5 * sum.value() * grid.velocity_unit * momentum_unit;
+  };
+  const auto potential = [&](const ReproducibleSum& sum) {
+    return 0.5 * sum.value() * units.potential * grid.mass_scale;
+  };
+  conserved.kinetic = kinetic(sums_[kKinetic]);
+  conserved.potential = potential(sums_[kPotential]);
+  const double virial = potential(sums_[physics.external.empty() ? kPotential : kVirial]);
+  conserved.energy_scale = std::max(conserved.kinetic, std::abs(virial) / 2);
+  if (physics.substeps > 1)
+    conserved.opening_energy = kinetic(opening_sums_[kKinetic]) + potential(opening_sums_[kPotential]);
   for (int axis = 0; axis < 3; ++axis) conserved.momentum[axis] = sums_[kMomentum + axis].value() * momentum_unit;
   for (int axis = 0; axis < 3; ++axis) {
     const int next = (axis + 1) % 3, last = (axis + 2) % 3;
@@ -245,6 +264,7 @@ Conserved Diagnostics::result(const Physics& physics) const {
 Bytes Diagnostics::encode() const {
   ByteWriter out;
   for (const ReproducibleSum& sum : sums_) sum.encode(out);
+  for (const ReproducibleSum& sum : opening_sums_) sum.encode(out);
   out.put(sharpest_);
   out.put(coarse_kicks_);
   for (const uint64_t count : earlier_coarse_kicks_) out.put(count);
@@ -255,6 +275,7 @@ Diagnostics Diagnostics::decode(ByteView bytes) {
   ByteReader in(bytes);
   Diagnostics decoded;
   for (ReproducibleSum& sum : decoded.sums_) sum = ReproducibleSum::decode(in);
+  for (ReproducibleSum& sum : decoded.opening_sums_) sum = ReproducibleSum::decode(in);
   decoded.sharpest_ = in.get<double>();
   decoded.coarse_kicks_ = in.get<uint64_t>();
   while (!in.done()) decoded.earlier_coarse_kicks_.push_back(in.get<uint64_t>());

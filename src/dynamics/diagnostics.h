@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "dynamics/reproducible_sum.h"
@@ -14,6 +15,11 @@ namespace driftwell {
 struct Conserved {
   double kinetic = 0;
   double potential = 0;  // Includes the energy of the particles in any external potentials.
+  // What an error of the energy is measured against: the kinetic energy, or that which the virial theorem asks for if
+  // it is greater. Unlike the total, it is never near 0 on a parabolic orbit, and ignores the depth of an external
+  // well.
+  double energy_scale = 0;
+  std::optional<double> opening_energy;  // The total in the first substep, if the step has several.
   std::array<double, 3> momentum{};
   std::array<double, 3> angular_momentum{};  // About the origin of the user's coordinates.
   // The longest step that suits every particle, by GADGET's usual criterion, in every substep. Infinite if nothing
@@ -52,10 +58,19 @@ class Diagnostics {
   static Diagnostics decode(ByteView bytes);  // Throws DataError.
 
  private:
-  enum Quantity { kKinetic, kPotential, kMomentum, kAngularMomentum = kMomentum + 3, kQuantities = kMomentum + 6 };
+  enum Quantity {
+    kKinetic,
+    kPotential,
+    kMomentum,
+    kAngularMomentum = kMomentum + 3,
+    kVirial = kMomentum + 6,  // Of all forces. It is summed only with external potentials, and is the potential's else.
+    kQuantities
+  };
 
   std::array<ReproducibleSum, kQuantities> sums_;  // In the units of the grid and of a Force.
-  double sharpest_ = 0;                            // The greatest (acceleration / softening)^2.
+  std::array<ReproducibleSum, kPotential + 1> opening_sums_;
+  bool has_begun_ = false;  // Whether add_substep has been called.
+  double sharpest_ = 0;     // The greatest (acceleration / softening)^2.
   uint64_t coarse_kicks_ = 0;
   std::vector<uint64_t>
       earlier_coarse_kicks_;  // One for each substep, so that the greatest total is that of any split.

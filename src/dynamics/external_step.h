@@ -5,6 +5,9 @@
 
 namespace driftwell {
 
+// What a body's first velocities balance.
+enum class Support : uint8_t { none, own_gravity, all_gravity };
+
 // One component of a model, at the start.
 struct ExtendedBody {
   Vector centre{};
@@ -13,6 +16,8 @@ struct ExtendedBody {
   uint8_t type = 0;
   double half_mass_radius = 0;
   double mass = 0;
+  std::array<double, 32> radii{};  // The middles of shells of equal mass.
+  Support support = Support::own_gravity;
 };
 
 // The advised step where the body comes nearest to the potentials' centre. Infinite if there are no potentials.

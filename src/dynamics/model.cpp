@@ -9,6 +9,7 @@
 #include "dynamics/galaxy/galaxy.h"
 #include "dynamics/galaxy/models.h"
 #include "dynamics/galaxy_ids.h"
+#include "dynamics/trial_orbits.h"
 
 namespace driftwell {
 namespace {
@@ -96,6 +97,17 @@ Recipe sphere(KeyValues& parameters, uint64_t count, double G) {
     return kCollapseStepOverAdvised * advised_time_step(softening, peak);
   };
   return recipe;
+}
+
+ExtendedBody body_of(const Recipe::Part& part) {
+  const Profile& profile = part.profile;
+  ExtendedBody body{part.placement.centre,  part.placement.motion, profile.radius_at(kShareInABody), part.type,
+                    profile.radius_at(0.5), profile.mass};
+  for (size_t i = 0; i < body.radii.size(); ++i)
+    body.radii[i] = profile.radius_at((static_cast<double>(i) + 0.5) / static_cast<double>(body.radii.size()));
+  if (profile.shape == Shape::cold_sphere) body.support = Support::none;
+  if (part.is_held) body.support = Support::all_gravity;
+  return body;
 }
 
 using RecipeReader = Recipe (*)(KeyValues& parameters, uint64_t count, double G);
@@ -202,8 +214,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     numbered += part.count;
     smallest_softening_ = std::min(smallest_softening_, recipe.softening_of(part.type));
     softening_of_whole_[part.type] = recipe.softening_of(part.type);
-    bodies_.push_back({part.placement.centre, part.placement.motion, part.profile.radius_at(kShareInABody), part.type,
-                       part.profile.radius_at(0.5), part.profile.mass});
+    bodies_.push_back(body_of(part));
     if (part.is_left_out) continue;
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;
@@ -245,6 +256,10 @@ double Model::external_time_step(const Physics& physics) const {
   double step = INFINITY;
   for (const ExtendedBody& body : bodies_) step = std::min(step, driftwell::external_time_step(physics, body));
   return step;
+}
+
+double Model::tried_time_step(const Physics& physics, double step) const {
+  return step_that_keeps_energy(physics, bodies_, step);
 }
 
 Physics Model::physics(ModelDefaults defaults) const {

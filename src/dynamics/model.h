@@ -71,6 +71,8 @@ class Model {
                    bool has_other_lengths = false) const;
   // The longest dt that the run's external potentials allow. Infinite if there are none.
   double external_time_step(const Physics& physics) const;
+  // That step, shortened until trial orbits in those potentials keep their energy.
+  double tried_time_step(const Physics& physics, double step) const;
   // With those defaults, and the grid that goes with them.
   Physics physics(ModelDefaults defaults = ModelDefaults::current) const;
   // Its particles and its time step never change, even where that step is too coarse.

@@ -33,6 +33,7 @@ struct Recipe {
     uint64_t count = 0;
     uint64_t galaxy = 0;       // The label in the particles' IDs (galaxy_ids.h). A galaxy's parts follow one another.
     bool is_left_out = false;  // It has no particles, but keeps its IDs, so that those of other parts do not change.
+    bool is_held = false;      // It is in equilibrium with the external potentials.
   };
 
   double softening_of(uint8_t type) const { return own_softenings[type] > 0 ? own_softenings[type] : softening; }

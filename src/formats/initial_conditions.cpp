@@ -467,6 +467,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
         is_since_0_7 && !std::ranges::equal(model->softening_of_whole(), whole.softening, is_kept);
     double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps, has_other_lengths);
     if (is_since_0_7 && !model->is_benchmark()) dt = std::min(dt, model->external_time_step(whole));
+    if (defaults == ModelDefaults::current && !model->is_benchmark()) dt = model->tried_time_step(whole, dt);
     physics.dt = std::copysign(dt, physics.dt);
     physics.guards_dt = !model->is_benchmark() && defaults != ModelDefaults::before_0_6;
   }

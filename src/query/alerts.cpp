@@ -25,7 +25,7 @@ namespace {
 pb::AccuracyMarks own_marks(const pb::Run& run, const History& history, Step since) {
   pb::AccuracyMarks marks = run.accuracy_marks();
   const pb::Commit* first = history.find(Step{run.first_step() + 1});
-  const std::optional<double> first_energy = first ? std::optional(energy_of(*first)) : std::nullopt;
+  const auto first_energy = first ? std::optional(FirstEnergy(*first)) : std::nullopt;
   for (const pb::Commit* commit : history.since(since)) add_marks(marks, run, first_energy, *commit);
   return marks;
 }
@@ -85,9 +85,7 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
     last_shared = std::min(last_shared, (*ancestor)->first_step());
   }
   std::vector<std::string> warnings = describe_marks(marks);
-  const bool is_explained =
-      marks.has_first_coarse() && marks.first_coarse().step() <= marks.first_step_with_lost_energy();
-  if (marks.has_first_step_with_lost_energy() && !is_explained) {
+  if (marks.has_first_step_with_lost_energy()) {
     warnings.push_back(
         fmt::format("By step {} the energy had changed by over {:g}%, and later steps inherit the error. "
                     "Give a shorter --dt, and none above `advised_dt`.",

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
@@ -118,6 +119,7 @@ Json commit_json(const pb::Commit& commit, double time) {
     json.update({{"energy", commit.kinetic() + commit.potential()},
                  {"kinetic", commit.kinetic()},
                  {"potential", commit.potential()},
+                 {"energy_scale", energy_scale_of(commit)},
                  {"momentum", commit.momentum()},
                  {"angular_momentum", commit.angular_momentum()},
                  {"advised_dt", commit.advised_dt()},
@@ -138,6 +140,7 @@ Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange&
   const double momentum = change.mass * change.velocity;
   changed.set_kinetic(commit.kinetic() * momentum * change.velocity);
   changed.set_potential(commit.potential() * momentum * change.velocity);
+  changed.set_energy_scale(commit.energy_scale() * momentum * change.velocity);
   for (double& value : *changed.mutable_momentum()) value *= momentum;
   for (double& value : *changed.mutable_angular_momentum()) value *= momentum * change.length;
   changed.set_advised_dt(commit.advised_dt() * change.time());

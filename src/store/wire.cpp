@@ -59,6 +59,8 @@ void describe(const Conserved& conserved, pb::Commit& commit) {
   commit.set_potential(conserved.potential);
   commit.mutable_momentum()->Add(conserved.momentum.begin(), conserved.momentum.end());
   commit.mutable_angular_momentum()->Add(conserved.angular_momentum.begin(), conserved.angular_momentum.end());
+  commit.set_energy_scale(conserved.energy_scale);
+  if (conserved.opening_energy) commit.set_opening_energy(*conserved.opening_energy);
   commit.set_advised_dt(conserved.advised_dt);
   commit.set_coarse_kicks(conserved.coarse_kicks);
 }

@@ -59,3 +59,11 @@ def test_force_check_finds_no_false_errors_near_a_hole(start_pool):
     pool.wait_for_step(2)
     found = client.connect(pool.servers[0].url, pool.token, progress=False).at(1).force_check(count=5000)
     assert found.max_error < 0.02 and len(found.ids) > 4500
+
+
+def test_an_energy_that_is_lost_within_step_1_in_a_deep_well_is_marked(start_pool, driftwell):
+    dt = 3 * lines_of_evolve(driftwell, "--ic", "plummer:n=100", "--steps", 1)[1]["time"]
+    pool = start_pool("--ic", "plummer:n=100", "--dt", dt, "--external", "nfw:mass=1e5,scale=3000", "--substeps", 1000,
+                      "--steps", 1, "--servers", 2)
+    assert pool.wait() == 0
+    assert "By step 1 the energy had changed" in driftwell("record", "--from", pool.dir).stderr

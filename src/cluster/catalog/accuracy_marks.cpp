@@ -20,6 +20,8 @@ pb::AccuracyMarks::CoarseStep coarse_step(double dt, const pb::Commit& commit) {
   return step;
 }
 
+double energy_of(const pb::Commit& commit) { return commit.kinetic() + commit.potential(); }
+
 }  // namespace
 
 double dt_over_advised(double dt, const pb::Commit& commit) {
@@ -29,13 +31,31 @@ double dt_over_advised(double dt, const pb::Commit& commit) {
 // The accuracy is promised up to the 99.9th percentile, so only a few far escapers do not count.
 bool has_inexact_forces(const pb::Commit& commit) { return commit.coarse_kicks() > commit.tally().count() / 1000; }
 
-// The total can be near zero, as on a parabolic orbit.
-double change_of_energy(double first_energy, const pb::Commit& commit) {
-  const double scale = std::max(std::abs(first_energy), commit.kinetic());
-  return scale > 0 ? std::abs(energy_of(commit) - first_energy) / scale : 0;
+double energy_scale_of(const pb::Commit& commit) {
+  return commit.energy_scale() > 0 ? commit.energy_scale() : std::max(std::abs(energy_of(commit)), commit.kinetic());
 }
 
-bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, std::optional<double> first_energy,
+FirstEnergy::FirstEnergy(const pb::Commit& first_computed)
+    : energy_(first_computed.has_opening_energy() ? first_computed.opening_energy() : energy_of(first_computed)),
+      scale_(true_scale_of(first_computed)) {}
+
+// Energy that a run has gained by error must not make that error look smaller. It can be all of the scale.
+double FirstEnergy::true_scale_of(const pb::Commit& commit) const {
+  constexpr double kLeastShare = 1e-3;
+  const double scale = energy_scale_of(commit);
+  return std::min(std::max(scale - (energy_of(commit) - energy_), kLeastShare * scale), scale);
+}
+
+double FirstEnergy::error_of(const pb::Commit& commit) const {
+  const double scale = std::max(scale_, true_scale_of(commit));
+  return scale > 0 ? (energy_of(commit) - energy_) / scale : 0;
+}
+
+bool FirstEnergy::is_lost_by(const pb::Commit& commit) const {
+  return std::abs(error_of(commit)) > kMostChangeOfEnergy;
+}
+
+bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, const std::optional<FirstEnergy>& first_energy,
                const pb::Commit& commit) {
   const double dt = run.physics().dt();
   const bool is_coarse = is_too_coarse(dt, commit);
@@ -44,8 +64,7 @@ bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, std::optional<doubl
   const bool is_first_inexact =
       has_inexact_forces(commit) && (!marks.has_first_inexact_step() || commit.step() < marks.first_inexact_step());
   const bool is_first_loss =
-      first_energy && commit.step() > run.first_step() &&
-      change_of_energy(*first_energy, commit) > kMostChangeOfEnergy &&
+      first_energy && commit.step() > run.first_step() && first_energy->is_lost_by(commit) &&
       (!marks.has_first_step_with_lost_energy() || commit.step() < marks.first_step_with_lost_energy());
   if (is_first) *marks.mutable_first_coarse() = coarse_step(dt, commit);
   if (is_worst) *marks.mutable_coarsest() = coarse_step(dt, commit);

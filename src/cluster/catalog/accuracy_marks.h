@@ -22,13 +22,28 @@ bool has_inexact_forces(const pb::Commit& commit);
 
 // A run has lost its energy once that has changed by over this share.
 constexpr double kMostChangeOfEnergy = 0.02;
-inline double energy_of(const pb::Commit& commit) { return commit.kinetic() + commit.potential(); }
-// As a share of the first energy, or of the commit's kinetic energy if that is greater.
-double change_of_energy(double first_energy, const pb::Commit& commit);
+// Conserved::energy_scale, or a stand-in for a step of a release that did not measure it.
+double energy_scale_of(const pb::Commit& commit);
+
+// The energy with which a run began.
+class FirstEnergy {
+ public:
+  explicit FirstEnergy(const pb::Commit& first_computed);
+
+  // The signed change up to this commit, as a share of its scale of energy, or of the first if that is greater.
+  double error_of(const pb::Commit& commit) const;
+  bool is_lost_by(const pb::Commit& commit) const;
+
+ private:
+  double true_scale_of(const pb::Commit& commit) const;
+
+  double energy_;
+  double scale_;
+};
 
 // Adds what the commit shows, and returns whether that has changed the marks. The commits may come in any order.
 // `first_energy` is that of the first step that the run has computed itself, if that is known.
-bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, std::optional<double> first_energy,
+bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, const std::optional<FirstEnergy>& first_energy,
                const pb::Commit& commit);
 // Adds what an ancestor's marks say about its steps up to this one.
 void inherit_marks(pb::AccuracyMarks& marks, const pb::AccuracyMarks& of_ancestor, uint64_t step);

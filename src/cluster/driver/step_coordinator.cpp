@@ -248,7 +248,7 @@ void StepCoordinator::judge_accuracy(const pb::Commit& commit) {
   if (run.has_replay()) return;
   const Step first{run.first_step() + 1};
   if (const pb::Commit* known = Step{commit.step()} == first ? &commit : history().find(first))
-    first_energy_ = energy_of(*known);
+    first_energy_.emplace(*known);
   if (pb::AccuracyMarks marks = run.accuracy_marks(); add_marks(marks, run, first_energy_, commit)) {
     *find_run(parts_.replicator.amend(), run.id())->mutable_accuracy_marks() = std::move(marks);
   }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/driver/planner.h"
 #include "cluster/driver/session.h"
@@ -126,7 +127,7 @@ class StepCoordinator {
   Step observed_;  // The loads of all steps up to this one have come.
   Step checked_;   // The next step to check.
   std::optional<Tally> last_tally_;
-  std::optional<double> first_energy_;  // Later steps are judged before its step is in the history.
+  std::optional<FirstEnergy> first_energy_;  // Later steps are judged before its step is in the history.
   Instant last_progress_;
   Lifetime lifetime_;
 };

@@ -137,6 +137,7 @@ std::vector<Recipe::Part> make_parts(const GalaxyDescription& galaxy,
       return (equilibrium->get().*sampler)(fractions, random);
     };
     parts.push_back({std::move(profile), galaxy.placement, type, count, galaxy.number});
+    parts.back().is_held = static_cast<bool>(shape.host);
   };
   if (shape.halo) add(outline(*shape.halo), &Equilibrium::halo, kHaloType, counts.halo);
   if (shape.disc) add(outline(*shape.disc), &Equilibrium::disc, kDiscType, counts.disc);
