@@ -66,4 +66,4 @@ A leaf's quadrupole does not show the well of one heavy particle in it, so stars
 Now a census also finds each leaf's greatest mass, and a leaf is split while that particle's lost well could be 0.2% of the potential. Sums of powers of the masses would have needed no greatest value, but they either overflow or overstate it in a leaf of thousands.
 Such splits may take only three quarters of the cells, because they uncover close pairs, which are rough. A cell of a few heavy leaves also has a large octupole, so it is opened if that could be 0.1% of the potential.
 
-With 3,000 holes among 30,000 stars, the median error is 5e-5 and the worst 5e-4 (`test_potentials_beside_heavy_particles.py`, by bins). 9,000 tight pairs still do not fit, and are refused.
+With 3,000 holes among 30,000 stars, the median error is 6e-5 and the worst 3e-3 (`test_potentials_beside_heavy_particles.py`, by bins). 9,000 tight pairs still do not fit, and are refused.

@@ -12,6 +12,7 @@ A cusp within the softening, or one that other terms make particles cross faster
 | Try the step on some orbits (chosen) | It needs to know no kind of term |
 
 The formulas stay as the first guess, which physics version 11 needs anyway. `dynamics/trial_orbits.cpp` halves it until 64 orbits of each component err by 3% of their kinetic energy on average, over 25 crossing times.
+A body that flies past unbound is left out, since its run may end first, and else pauses.
 It compares the work of the external kicks with the fall of the potential, so the crude rigid spheres that stand for the model add no error of their own.
 
 The table gives the greatest change of the energy over the mean kinetic energy, in one run of `evolve` with 100 particles. The model is `plummer:mass=1,radius=3` unless it is named.

@@ -31,7 +31,7 @@ double closest_approach(const Physics& physics, const ExtendedBody& body) {
   const double start = length(x), speed = length(v);
   const auto potential_at = [&](double share) { return external_force(physics, scaled(x, share)).potential; };
   const double energy = speed * speed / 2 + potential_at(1);
-  if (start == 0 || energy > potential_at(kEscapeOverStart)) return start;
+  if (start == 0 || !is_bound(physics, body)) return start;
   const double across = length(cross(x, v)) / start;
   double share = kRadialStep;
   while (share > kInnermost && across * across / (2 * share * share) + potential_at(share) <= energy)
@@ -90,6 +90,12 @@ double step_through_sheet(const ExternalPotential& term, double reached) {
 }
 
 }  // namespace
+
+bool is_bound(const Physics& physics, const ExtendedBody& body) {
+  const double speed = length(body.motion);
+  return !(speed * speed / 2 + external_force(physics, body.centre).potential >
+           external_force(physics, scaled(body.centre, kEscapeOverStart)).potential);
+}
 
 // The force in a sharp core has no useful bound, so such a term counts only as far in as particles are likely to get.
 double external_time_step(const Physics& physics, const ExtendedBody& body) {

@@ -20,6 +20,9 @@ struct ExtendedBody {
   Support support = Support::own_gravity;
 };
 
+// Whether its centre stays in the external potentials.
+bool is_bound(const Physics& physics, const ExtendedBody& body);
+
 // The advised step where the body comes nearest to the potentials' centre. Infinite if there are no potentials.
 // A bound body comes back to its pericentre again and again, so that counts. An unbound one may never get there within
 // its run, and is judged where it starts.

@@ -158,7 +158,10 @@ double step_that_keeps_energy(const Physics& physics, std::span<const ExtendedBo
   if (physics.external.empty()) return step;
   for (const ExtendedBody& body : bodies) {
     // A black hole has no orbit of its own, and goes where its galaxy's nucleus does.
-    if (body.type != kBlackHoleType) step = passing_step(Trial(physics, body, bodies), step);
+    if (body.type == kBlackHoleType) continue;
+    // A passer is judged where it starts, and its run pauses if it comes too near.
+    if (length(body.centre) > body.radius && !is_bound(physics, body)) continue;
+    step = passing_step(Trial(physics, body, bodies), step);
   }
   return step;
 }
