@@ -30,13 +30,20 @@ pb::AccuracyMarks own_marks(const pb::Run& run, const History& history, Step sin
   return marks;
 }
 
+std::string describe_lost_energy(const pb::AccuracyMarks& marks) {
+  return fmt::format("By step {} the energy had changed by over {:g}%, and later steps inherit the error.",
+                     marks.first_step_with_lost_energy(), 100 * kMostChangeOfEnergy);
+}
+
 std::vector<std::string> describe_marks(const pb::AccuracyMarks& marks) {
   std::vector<std::string> warnings;
   if (marks.has_first_coarse()) {
-    warnings.push_back(
-        fmt::format("The time step was first too coarse for the accelerations at step {}, and was {:.1f} times the "
-                    "advised one at step {}. Later steps inherit the error, so check the run's energy.",
-                    marks.first_coarse().step(), marks.coarsest().over_advised(), marks.coarsest().step()));
+    warnings.push_back(fmt::format(
+        "The time step was first too coarse for the accelerations at step {}, and was {:.1f} times the "
+        "advised one at step {}. {}",
+        marks.first_coarse().step(), marks.coarsest().over_advised(), marks.coarsest().step(),
+        marks.has_first_step_with_lost_energy() ? describe_lost_energy(marks)
+                                                : "Later steps inherit the error, so check the run's energy."));
   }
   if (marks.has_first_inexact_step()) {
     warnings.push_back(fmt::format("From step {} on, {}.", marks.first_inexact_step(), kInexactForcesWarning));
@@ -85,12 +92,8 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
     last_shared = std::min(last_shared, (*ancestor)->first_step());
   }
   std::vector<std::string> warnings = describe_marks(marks);
-  if (marks.has_first_step_with_lost_energy()) {
-    warnings.push_back(
-        fmt::format("By step {} the energy had changed by over {:g}%, and later steps inherit the error. "
-                    "Give a shorter --dt, and none above `advised_dt`.",
-                    marks.first_step_with_lost_energy(), 100 * kMostChangeOfEnergy));
-  }
+  if (marks.has_first_step_with_lost_energy() && !marks.has_first_coarse())
+    warnings.push_back(describe_lost_energy(marks) + " Give a shorter --dt, and none above `advised_dt`.");
   const auto has_benchmarks_step = [](const pb::Run* source) {
     return is_benchmarks_step(source->model(), source->physics().dt());
   };
