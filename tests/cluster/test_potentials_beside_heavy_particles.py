@@ -13,6 +13,7 @@ from support.workloads import Workload, blob, on_spheres
 
 NEIGHBOUR = 1e-6  # Its mass.
 
+
 def with_retinue(rng: np.random.Generator, heavy: Snapshot) -> Snapshot:
     """Gives each of the first hundred a light neighbour within its softening."""
     places = heavy.position[:100]
@@ -25,7 +26,8 @@ def among_stars(count: int, mass: float, type: int) -> Callable[[np.random.Gener
 
 def pairs(rng: np.random.Generator) -> Snapshot:
     first = blob(rng, 800, 5)
-    return first + Snapshot.of(first.position + on_spheres(rng, np.full(len(first), 0.02)), 1, first.mass) + blob(rng, 30_000)
+    second = Snapshot.of(first.position + on_spheres(rng, np.full(len(first), 0.02)), 1, first.mass)
+    return first + second + blob(rng, 30_000)
 
 
 def dominant(rng: np.random.Generator) -> Snapshot:
