@@ -1,7 +1,8 @@
 // Answers that hold the particles themselves. All of an answer is fetched before any is sent, so a failure is an
 // honest status code, and a slow client holds up nobody else.
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "dynamics/external_field.h"
@@ -434,7 +435,10 @@ Answerer ask_particles(Parameters& parameters) {
        allows_wrong = parameters.choice("allow_wrong", {"false", "true"}) == "true"](StepReader& reader, Room& room) {
         if (format == "hdf5") require_exportable(reader.standing(), allows_wrong);
         Fetcher fetcher(reader, room, fields, format);
+        const Instant began = reader.pool().watch.now();
         const auto result_set = fetcher.fetch(selection);
+        if (const Duration took = reader.pool().watch.now() - began; took > query_params::kSlowEnoughToLog)
+          spdlog::debug("Slow query: it fetched {} particles in {:.3f} s", result_set->count, seconds(took));
         if (format == "json" && result_set->few.size() > kMaxSmallJson) reader.set_urgency(pb::QueryTask::WIDE);
         HttpResponse response;
         reader.compute(result_set->few.size(), [&] {
