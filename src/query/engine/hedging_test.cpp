@@ -214,6 +214,27 @@ TEST(Hedging, ABackupThatStandsInForASilentOwnerNeedsItsThreadsForReplaysOnlyThe
   }
 }
 
+// On a slowed CPU each piece of work is short, and yet the queue grows.
+TEST(Hedging, ABackupWithTimeToSpareTakesAWideQueryFromAnOwnerThatFallsBehind) {
+  for (const bool has_time : {true, false}) {
+    TestEngines pool(3, 180'000);
+    pool.step();
+    pool.show(0, 3);
+    pb::QueryTask task = picking();
+    task.set_urgency(pb::QueryTask::WIDE);
+    const Tally whole = ask(pool, task, 1).found;
+    pool.hosts[1].executor.job_time = 100ms;
+    for (int piece = 0; piece < 60; ++piece) {
+      pool.hosts[1].engine.scheduler().submit({.work_class = WorkClass::wide, .run = [] { return 0; }});
+    }
+    pool.hosts[2].executor.is_computing = true;
+    if (!has_time) pool.hosts[2].engine.scheduler().charge(WorkClass::indexing, 1, 0);
+    const Timed timed = ask(pool, task, 1);
+    EXPECT_EQ(timed.found, whole);
+    EXPECT_EQ(timed.took < 2500ms, has_time);
+  }
+}
+
 TEST(Hedging, ABackupReplaysALargeSliceForAStuckOwnerButNotForABusyOne) {
   TestEngines pool(3, 180'000);
   pool.step();
