@@ -233,7 +233,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
-- [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
 - [`centres` can list a galaxy twice (open)](bug-centres-lists-a-galaxy-twice.md)
 - [A plain `centres` mixes a host's particles into an overlapping satellite's velocity (open)](bug-centres-mixes-velocities.md)
 - [A resting galaxy's velocity jumps, and `centres`, `bound` and `groups` disagree on it (open)](bug-resting-galaxys-velocity-jumps.md)

@@ -26,8 +26,25 @@ The old models were spherical, and so took a cold disc for a thin medium. Now th
 | Keep the narrower fit if the wider one gains only noise | It mended one satellite that was 5.3% too heavy, and lost a compact one in a core. Taken out |
 | The point opposite the host as the control | Not built. Initial conditions often have a twin just there |
 
-This is worse than 0.7 in three ways, and naming the IDs mends each. A satellite that is no peak is not found. In a run of over 650,000 particles, a clump needs more than 100 particles, since no server looks at every particle any more.
-And masses deep in a host are up to 9.2% too high, or 33% for two discs that overlap, where 0.7 was tuned to 5% and 20%.
+This is worse than 0.7 in two ways, and naming the IDs mends each. A satellite that is no peak is not found. In a run of over 650,000 particles, a clump needs more than 100 particles, since no server looks at every particle any more.
+
+## Dividing systems that overlap
+
+At first a clump took all below one energy, which [gave it too much](bugs/overlapping-clumps-were-divided-roughly.md). A NumPy model of the fit, which began from the true members, tried the rules below on 16 seeds of each scene of `tests/support/spheres.py`.
+These are the mean error of the lighter system's mass and its scatter, in percent.
+
+| Rule | Two discs | Two spheres, 1 and 0.7 | 0.3 in a flat core | 180 particles in a disc |
+|---|---|---|---|---|
+| One energy, one control | +37 ± 4.4 | −5.5 ± 3.9 | +1.4 ± 2.9 | +12 ± 19 |
+| Rank by the energy over the binding to the host | +0.7 ± 5.0 | +1.8 ± 2.1 | +0.5 ± 3.3 | +6.6 ± 18 |
+| That with five controls | +0.7 ± 4.6 | +0.9 ± 1.4 | +0.4 ± 2.9 | +2.5 ± 8.2 |
+| **That with the mean of all limits that score well** | +0.8 ± 2.6 | +0.8 ± 0.7 | 0.0 ± 1.7 | +1.4 ± 6.6 |
+| Those two, but by one energy | +34 ± 2.4 | −6.4 ± 1.0 | +0.6 ± 2.0 | +3.0 ± 8.0 |
+| Five controls, and as much mass as exceeds them up to half of the limit | −6.3 ± 1.3 | −0.3 ± 0.7 | −0.5 ± 1.5 | −1.9 ± 7.0 |
+
+So the rank removes the bias, and the other two the noise. A particle that its host does not bind has a very low rank, so the clump keeps it.
+The product still failed on half of the pairs of discs, for another reason: the median of their mass passed for a host without a peak. Rejecting such a host if the rest is denser about a peak missed one pair in eight.
+Looking for it only in what the other peaks leave lost it beside two compact satellites, since one of them had taken it whole. It now counts if, without it, some peak gets particles whose middle is nearer to that host than to the peak.
 
 ## Masses
 

@@ -44,18 +44,19 @@ TEST(Clumps, ASatelliteStandsOutOfItsHostAndAnyOtherPlaceDoesNot) {
   const Phase satellite{{4, 0, 0}, {0, 0.3, 0}};
   std::vector<Body> all = plummer(random, 10'000, 1, 3);
   const auto fit = [&] {
-    std::vector<Body> near, control;
-    std::ranges::copy_if(all, std::back_inserter(near), [&](const Body& body) {
-      return Ball{satellite, 2}.holds(body);
-    });
-    std::ranges::copy_if(all, std::back_inserter(control), [&](const Body& body) {
-      return Ball{control_place({}, satellite), 2}.holds(body);
-    });
-    return fit_clump(1, near, control, satellite, {}, {}, 2);
+    const auto about = [&](const Phase& place) {
+      std::vector<Body> near;
+      std::ranges::copy_if(all, std::back_inserter(near), [&](const Body& body) { return Ball{place, 2}.holds(body); });
+      return near;
+    };
+    Background background{.hosts = {well_of_host(1, all, {})}};
+    for (size_t control = 0; control < kControls; ++control)
+      background.controls.push_back(about(control_place({}, satellite, control)));
+    return fit_clump(1, about(satellite), background, satellite, 2);
   };
   EXPECT_FALSE(fit());
   std::ranges::copy(plummer(random, 500, 0.05, 0.1, satellite), std::back_inserter(all));
-  EXPECT_NEAR(fit().value_or(Well()).mass(), 0.05, 0.004);
+  EXPECT_NEAR(fit().value_or(Clump(Well())).mass(), 0.05, 0.004);
 }
 
 TEST(Cores, CoincideOnlyAtOnePlaceWithOneVelocity) {

@@ -99,7 +99,7 @@ Sample Measurer::draw_candidates(const Measurement& measurement, const std::opti
     const auto& [label, clump, hint] = sources_.all[source];
     if (is_drawn_by_ids[label]) continue;
     for (const IdRange& ids : sources_.labels.ranges_of(label)) {
-      Sample part = draw(then_, {ids, clump->ball()}, source == measurement.own_source, sources.size());
+      Sample part = draw(then_, {ids, clump->well().ball()}, source == measurement.own_source, sources.size());
       part = part.where(Measurer(then_, then_, sources_).come_from(part.particles, {source}));
       if (&now_ != &then_) {
         const std::vector<uint64_t> drawn = part.particles.id;

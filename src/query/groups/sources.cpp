@@ -4,7 +4,6 @@
 #include <set>
 
 #include "dynamics/galaxy_ids.h"
-#include "dynamics/systems/clumps.h"
 #include "dynamics/systems/orbits.h"
 #include "dynamics/weights.h"
 #include "query/answers/survey.h"
@@ -23,6 +22,7 @@ constexpr int kMaxGrowths = 10;
 // A system that no peak shows counts if it has so many sampled particles. So many are looked for in each label.
 constexpr size_t kFewestBehind = 100;
 constexpr int kMaxSystemsBehind = 3;
+constexpr size_t kLeadingPeaks = 4;  // So many decide whether there is a host without a peak, and where.
 
 // Where a system may be.
 struct Nucleus {
@@ -80,13 +80,15 @@ class ClumpSearch {
         nuclei_(std::move(nuclei)) {
     if (!(mass_of(whole_.particles) > 0)) return;
     const bool has_a_passer = look_behind();
-    if (!has_a_passer && !nuclei_.empty() && !has_few_bodies()) look_for_a_host_without_a_peak();
+    const std::optional<Nucleus> host =
+        has_a_passer || nuclei_.empty() || has_few_bodies() ? std::nullopt : host_without_a_peak();
+    if (host && is_needed(*host)) add_host(*host);
     fit_all();
     for (int found = 0; found < kMaxSystemsBehind && !clumps_.empty() && look_behind(); ++found) fit_all();
   }
 
   // The lightest first.
-  const std::vector<Well>& clumps() const { return clumps_; }
+  const std::vector<Clump>& clumps() const { return clumps_; }
   // That of the heaviest system, which gets the rest.
   Hint hint() const {
     if (nuclei_.empty()) return {};
@@ -95,20 +97,24 @@ class ClumpSearch {
   }
 
  private:
+  enum class Precision { rough, fine };
+
   std::vector<Body> bodies_in(const Ball& ball) const {
     return bodies_of(sampler_.physics(), draw_label(sampler_, ranges_, ball).particles);
   }
 
-  Sample without(std::span<const Well> clumps) const {
+  Mask held_by(std::span<const Clump> clumps) const {
     Mask is_taken(whole_.size());
     sampler_.reader().compute(whole_.size() * clumps.size(), [&] {
       for (size_t i = 0; i < whole_.size(); ++i) {
         const Body body = body_of(sampler_.physics(), whole_.particles, i);
-        is_taken[i] = std::ranges::any_of(clumps, [&](const Well& clump) { return clump.holds(body); });
+        is_taken[i] = std::ranges::any_of(clumps, [&](const Clump& clump) { return clump.holds(body); });
       }
     });
-    return whole_.where(is_taken, false);
+    return is_taken;
   }
+
+  Sample without(std::span<const Clump> clumps) const { return whole_.where(held_by(clumps), false); }
 
   // Whether a few bodies, such as black holes, have most of the mass. All else then moves about their centre of mass.
   bool has_few_bodies() const { return effective_count(whole_.particles.mass) < kFewestInASystem; }
@@ -122,34 +128,60 @@ class ClumpSearch {
 
   // A flat core is no peak beside a compact satellite. The heaviest peak is such a satellite if it is the lesser part
   // of the label, and lies well away from the middle of the rest.
-  void look_for_a_host_without_a_peak() {
+  std::optional<Nucleus> host_without_a_peak() const {
     constexpr double kGreatestShare = 0.4, kApartInRadii = 4, kExtentInRadii = 10, kNoiseInSparseness = 1.15;
     Nucleus top = nuclei_.front();
     top.extent = kExtentInRadii * top.radius;
     const double mass = mass_of(whole_.particles);
     Phase middle = middle_of(whole_);
-    const std::optional<Well> clump = grow(top, middle, {&middle, 1});
-    if (!clump || clump->mass() > kGreatestShare * mass) return;
+    const std::optional<Clump> clump =
+        grow(top, {middle, {}, {middle}}, bodies_of(sampler_.physics(), whole_.particles), Precision::rough);
+    if (!clump || clump->mass() > kGreatestShare * mass) return std::nullopt;
     const Sample rest = without({&*clump, 1});
-    if (!(mass_of(rest.particles) > 0)) return;
+    if (!(mass_of(rest.particles) > 0)) return std::nullopt;
     middle = middle_of(rest);
     const bool is_apart =
-        distance(middle.position, clump->middle().position) > kApartInRadii * clump->half_mass_radius();
-    const bool moves = squared_distance(middle.velocity, clump->middle().velocity) > -clump->potential_at(0);
-    if (!is_apart && !moves) return;
+        distance(middle.position, clump->middle().position) > kApartInRadii * clump->well().half_mass_radius();
+    const bool moves = squared_distance(middle.velocity, clump->middle().velocity) > -clump->well().potential_at(0);
+    if (!is_apart && !moves) return std::nullopt;
     // A nucleus that swings through its own halo keeps the densest part of that halo about it.
     const std::vector<Body> bodies = bodies_of(sampler_.physics(), rest.particles);
     const auto sparseness_at = [&](const Vector& place) {
       return distance(nearest_of(bodies, place, kFewestBehind).back().position, place);
     };
-    if (sparseness_at(middle.position) > kNoiseInSparseness * sparseness_at(clump->middle().position)) return;
+    if (sparseness_at(middle.position) > kNoiseInSparseness * sparseness_at(clump->middle().position))
+      return std::nullopt;
     const BoundSystem host = unbind_about_nucleus(sampler_.physics(), rest.particles,
                                                   {middle.position, middle.velocity}, runner_of(sampler_.reader()));
-    if (host.mass > mass_of(rest.particles) / 2)
-      nuclei_.push_back({.middle = middle, .mass = 2 * mass, .is_sharp = true});
+    if (!(host.mass > mass_of(rest.particles) / 2)) return std::nullopt;
+    return Nucleus{.middle = middle, .mass = 2 * mass, .is_sharp = true};
   }
 
-  void fit_all() {
+  // Two systems that overlap have a middle too. So such a host counts only if, without it, some peak gets particles
+  // that lie about the host and not about that peak.
+  bool is_needed(const Nucleus& host) {
+    const std::vector<Nucleus> peaks = nuclei_;
+    fit_all(kLeadingPeaks);
+    const Phase first = std::exchange(nuclei_, peaks).front().middle;
+    const auto lie_about_it = [&](const Sample& members, const Phase& peak) {
+      if (!(mass_of(members.particles) > 0)) return false;
+      const Vector middle = middle_of(members).position;
+      return distance(middle, host.middle.position) <= distance(middle, peak.position);
+    };
+    return clumps_.empty() || lie_about_it(without(clumps_), first) ||
+           std::ranges::any_of(clumps_, [&](const Clump& clump) {
+             return lie_about_it(whole_.where(held_by({&clump, 1})), clump.middle());
+           });
+  }
+
+  // Its middle is taken again once its heaviest satellites have their particles.
+  void add_host(const Nucleus& host) {
+    nuclei_.push_back(host);
+    fit_all(1 + kLeadingPeaks);
+    if (const Sample rest = without(clumps_); mass_of(rest.particles) > 0) nuclei_.front().middle = middle_of(rest);
+  }
+
+  void fit_all(size_t most = SIZE_MAX) {
     std::ranges::stable_sort(nuclei_, std::greater(), &Nucleus::mass);
     clumps_.clear();
     if (nuclei_.size() < 2) return;
@@ -165,53 +197,87 @@ class ClumpSearch {
     std::vector<Nucleus> hosts{nuclei_.front()};
     const std::optional<Phase> common =
         has_few_bodies() ? std::optional(mean_of(bodies_of(sampler_.physics(), whole_.particles))) : std::nullopt;
-    for (const Nucleus& nucleus : std::span(nuclei_).subspan(1)) {
+    std::vector<Body> rest = bodies_of(sampler_.physics(), whole_.particles);
+    for (const Nucleus& nucleus : std::span(nuclei_).first(std::min(most, nuclei_.size())).subspan(1)) {
       const auto tide_of = [&](const Nucleus& host) {
         const double apart = distance(host.middle.position, nucleus.middle.position) + host.radius;
         return host.mass / (apart * apart * apart);
       };
-      std::vector<Phase> heavier;
-      for (const Nucleus& host : hosts) heavier.push_back(host.middle);
-      std::optional<Well> clump =
-          nucleus.well ? nucleus.well
-                       : grow(nucleus, common.value_or(std::ranges::max(hosts, {}, tide_of).middle), heavier);
+      const auto host = std::ranges::max_element(hosts, {}, tide_of);
+      Background background{common.value_or(host->middle)};
+      if (host != hosts.begin()) background.hosts.push_back(*host->well);
+      for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
+      std::optional<Clump> clump =
+          nucleus.well ? Clump(*nucleus.well) : grow(nucleus, std::move(background), rest, Precision::fine);
       if (!clump) continue;
-      hosts.push_back({clump->middle(), clump->half_mass_radius(), clump->mass()});
+      hosts.push_back({.middle = clump->middle(),
+                       .radius = clump->well().half_mass_radius(),
+                       .mass = clump->mass(),
+                       .well = clump->well()});
+      std::erase_if(rest, [&](const Body& body) { return clump->holds(body); });
       clumps_.push_back(std::move(*clump));
     }
-    std::ranges::stable_sort(clumps_, {}, &Well::mass);
+    std::ranges::stable_sort(clumps_, {}, &Clump::mass);
   }
 
-  std::optional<Well> grow(const Nucleus& nucleus, const Phase& host, std::span<const Phase> heavier) const {
-    std::optional<Well> best;
-    double best_count = 0;
+  // Adds the controls, and the main host. That lies about the first heavier middle, and has what the clump has so far
+  // left of the rest.
+  Background about(const Ball& ball, Background background, std::vector<Body> rest, const std::optional<Clump>& clump,
+                   size_t controls) const {
+    for (size_t control = 0; control < controls; ++control)
+      background.controls.push_back(
+          bodies_in({control_place(background.centre, ball.middle, control), ball.radius, ball.speed}));
+    sampler_.reader().compute(rest.size(), [&] {
+      std::erase_if(rest, [&](const Body& body) { return body.mass == 0 || (clump && clump->holds(body)); });
+      if (!rest.empty())
+        background.hosts.push_back(well_of_host(sampler_.physics().G, rest, background.heavier.front()));
+    });
+    return background;
+  }
+
+  std::optional<Clump> fit(const Ball& ball, std::span<const Body> near, const Background& background) const {
+    size_t count = near.size();
+    for (const std::vector<Body>& control : background.controls) count += control.size();
+    std::optional<Clump> clump;
+    sampler_.reader().compute(8 * kItemsInAPass * count, [&] {
+      clump = fit_clump(sampler_.physics().G, near, background, ball.middle, ball.radius);
+    });
+    return clump;
+  }
+
+  // One control is enough to find how far a clump reaches. A fine fit then takes all of them.
+  std::optional<Clump> grow(const Nucleus& nucleus, const Background& hosts, const std::vector<Body>& rest,
+                            Precision precision) const {
+    std::optional<Clump> best;
+    double best_count = 0, best_reach = 0;
+    bool is_alone = false;
     Ball ball{nucleus.middle, nucleus.radius};
     for (int growth = 0; growth < kMaxGrowths && (best || growth == 0 || ball.radius < nucleus.extent); ++growth) {
       ball.radius *= kGrowth;
       const Sample sample = draw_label(sampler_, ranges_, ball);
       const std::vector<Body> near = bodies_of(sampler_.physics(), sample.particles);
-      const std::vector<Body> control = bodies_in({control_place(host, ball.middle), ball.radius, ball.speed});
-      std::optional<Well> wider;
-      sampler_.reader().compute(8 * kItemsInAPass * (near.size() + control.size()), [&] {
-        wider = fit_clump(sampler_.physics().G, near, control, ball.middle, host, heavier, ball.radius);
-      });
+      const Background background = about(ball, hosts, rest, best, 1);
+      std::optional<Clump> wider = fit(ball, near, background);
       if (best && (!wider || wider->mass() < (1 - kGainThatMatters) * best->mass())) break;
       if (!wider && sample.is_whole && whole_.is_whole && sample.size() == whole_.size()) break;
       if (!wider) continue;
       double count = 0;
       for (size_t i = 0; i < near.size(); ++i) count += wider->holds(near[i]) ? sample.stands_for[i] : 0;
-      const Phase place = control_place(host, wider->middle());
-      const bool is_alone =
-          std::ranges::all_of(control, [&](const Body& body) { return wider->energy_about(place, body) >= 0; });
+      const Phase place = control_place(hosts.centre, wider->middle(), 0);
+      is_alone = std::ranges::all_of(background.controls.front(),
+                                     [&](const Body& body) { return wider->rank_about(place, body) >= 0; });
       const double gain = 1 + (is_alone ? kGainOfALoneClump : kGainThatMatters);
       const bool has_settled = best && wider->mass() < gain * best->mass() && count < gain * best_count;
       best = std::move(wider);
       best_count = count;
-      if (has_settled) break;
+      best_reach = ball.radius;
       ball.middle = best->middle();
-      ball.speed = 2 * std::sqrt(-2 * best->potential_at(0));
+      ball.speed = 2 * std::sqrt(-2 * best->well().potential_at(0));
+      if (has_settled) break;
     }
-    return best;
+    if (!best || is_alone || precision == Precision::rough) return best;
+    ball.radius = best_reach;
+    return fit(ball, bodies_in(ball), about(ball, hosts, rest, best, kControls));
   }
 
   // A dense system that flies through a diffuse one has the only peak. The other shows in what the first leaves over.
@@ -259,7 +325,7 @@ class ClumpSearch {
   const std::vector<IdRange> ranges_;
   const Sample whole_;
   std::vector<Nucleus> nuclei_;  // The heaviest first.
-  std::vector<Well> clumps_;
+  std::vector<Clump> clumps_;
 };
 
 }  // namespace
@@ -301,7 +367,7 @@ SourceList find_sources(Sampler& sampler, Labels labels, std::optional<size_t> m
       continue;
     }
     const ClumpSearch search(sampler, sources.labels.ranges_of(label), std::move(nuclei[label]));
-    for (const Well& clump : search.clumps()) add({label, clump, {clump.middle().position, clump.middle().velocity}});
+    for (const Clump& clump : search.clumps()) add({label, clump, {clump.middle().position, clump.middle().velocity}});
     add({.label = label, .hint = search.hint()});
   }
   return sources;

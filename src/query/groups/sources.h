@@ -1,9 +1,10 @@
 // Divides the particles of a selection among the sources of systems. A source is a fixed set of particles: a clump that
 // one step shows within a label (labels.h), or all the rest of that label. A named range of IDs is never divided.
 //
-// A clump is not listed. It is what a well holds in that step, so a source of any size takes a few kilobytes.
+// A clump is not listed. It is what a few wells give it in that step, so a source of any size takes a few kilobytes.
 #pragma once
 
+#include "dynamics/systems/clumps.h"
 #include "query/groups/sampler.h"
 
 namespace driftwell {
@@ -13,7 +14,7 @@ constexpr uint64_t kSampleForClumps = 131'072;
 
 struct Source {
   size_t label = 0;
-  std::optional<Well> clump;
+  std::optional<Clump> clump;
   Hint hint;  // Where its system is in that step, as far as that is known.
 };
 
