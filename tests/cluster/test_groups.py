@@ -84,12 +84,12 @@ def test_satellites_of_a_hundred_particles_in_a_large_host(serve):
     named = [(n + 1 + k * count, n + (k + 1) * count) for k in range(len(bodies))]
     second = int(np.abs(places - (0, 0, 22.15)).sum(axis=1).argmin())
     assert np.sort(np.linalg.norm(places - places[second], axis=1))[1] < 1.1
-    for sources, tolerance in (named, 0.05), ([named[second]], 0.07):
+    for sources in named, [named[second]]:
         groups = run.groups(sources=sources)
         assert groups.sampled.tolist() == [1] + [0] * len(bodies)
         for place, bound in zip(places, remnants):
             nearest = np.linalg.norm(groups.centres - place, axis=1).argmin()
-            assert groups.masses[nearest] == pytest.approx(bound.mass.sum(), rel=tolerance)
+            assert groups.masses[nearest] == pytest.approx(bound.mass.sum(), rel=0.05)
     host = run.particles(group=1, sources=sources, fields="masses")  # It is fetched in pieces.
     assert host.masses.sum() == pytest.approx(groups.masses[0], rel=0.02)
     assert len(run.particles(cut={"energy": (None, 0)}, fields="ids").ids) == run.sums(cut={"energy": (None, 0)}).count

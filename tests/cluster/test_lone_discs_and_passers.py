@@ -17,13 +17,9 @@ def test_two_discs_that_spin_as_they_orbit_are_two_groups(start_pool, tmp_path):
     first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 3200)
     second = positions + (3, 0, 0), velocities * 0.8**0.5 + (0, 0.9, 0), masses * 0.8
     run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second)))
-    found = run.groups()
-    order = np.argsort(found.centres[:, 0])
-    assert found.centres[order, 0] == pytest.approx([0, 3], abs=0.25)
-    assert found.masses[order] == pytest.approx([1, 0.8], rel=0.35)
-    groups = run.groups(sources=[(1, 4000)])
-    assert groups.centres[:, 0] == pytest.approx([0, 3], abs=0.2)
-    assert groups.masses == pytest.approx([1, 0.8], rel=0.2)
+    for groups in run.groups(), run.groups(sources=[(1, 4000)]):
+        assert groups.centres[:, 0] == pytest.approx([0, 3], abs=0.2)
+        assert groups.masses == pytest.approx([1, 0.8], rel=0.2)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -33,7 +29,7 @@ def test_a_compact_satellite_at_rest_does_not_take_its_host(start_pool, tmp_path
     satellite = positions + (4, 0, 0), velocities, masses
     run = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, satellite)))
     assert run.groups(sources=[(3001, 4000)]).masses == pytest.approx([1, 0.3], rel=0.05)
-    assert run.groups().masses == pytest.approx([1, 0.3], rel=0.1)
+    assert run.groups().masses == pytest.approx([1, 0.3], rel=0.05)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -41,7 +37,7 @@ def test_a_host_does_not_slide_onto_its_compact_satellite(start_pool, tmp_path, 
     rng = np.random.default_rng(seed)
     run = run_of(start_pool, tmp_path, *host_with(rng, 600, 0.15, 0.1, 2.5))
     assert run.groups(sources=[(4001, 4600)]).masses == pytest.approx([1, 0.15], rel=0.05)
-    assert run.groups().masses == pytest.approx([1, 0.15], rel=0.1)
+    assert run.groups().masses == pytest.approx([1, 0.15], rel=0.05)
 
 
 def test_a_passer_does_not_move_its_hosts_centre(start_pool, tmp_path):
@@ -70,7 +66,7 @@ def test_a_cored_host_and_its_heavy_satellite_are_two_groups(start_pool, tmp_pat
     scene = host_with(np.random.default_rng(seed), int(4000 * mass), mass, scale, distance)
     run = run_of(start_pool, tmp_path, *scene)
     assert run.groups(sources=[(1, 4000)]).masses == pytest.approx([1, mass], rel=0.05)
-    assert run.groups().masses == pytest.approx([1, mass], rel=0.1)
+    assert run.groups().masses == pytest.approx([1, mass], rel=0.05)
 
 
 @pytest.mark.parametrize("scale, distance", [(0.1, 2), (0.2, 4)])
