@@ -20,6 +20,7 @@ constexpr size_t kSeedParticles = 31;
 constexpr size_t kFewestForVelocity = 100;
 // Most selections settle within twenty rounds. By this one, a round removes only a handful of particles.
 constexpr int kMaxRounds = 100;
+constexpr int kMaxRestarts = 8;
 constexpr double kNearlyAll = 0.99;  // If this share of the mass is bound, no other frame is worth its cost.
 // The centre of mass gives a frame only to a system that keeps this share. Otherwise debris sets it, by chance.
 constexpr double kMostOfIt = 2.0 / 3;
@@ -296,15 +297,20 @@ BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& partic
     while (!unbinding.finished()) run(unbinding.remaining().size(), [&] { unbinding.run_round(); });
     return unbinding;
   };
-  std::optional<Unbinding> first;
-  if (hint.velocity) first.emplace(unbound(std::nullopt, hint.velocity));
-  if (!first || first->remaining().empty()) first.emplace(unbound(hint.place, std::nullopt));
-  if (first->remaining().empty() || mass_of(first->remaining()) >= kNearlyAll * mass_of(particles))
-    return first->system();
-  // The first frame was a guess, and what it has cost never returns. So all begin again in the frame that it has led
-  // to.
-  const Unbinding second = unbound(std::nullopt, first->nucleus_velocity());
-  return second.remaining().empty() ? first->system() : second.system();
+  std::optional<Unbinding> last;
+  if (hint.velocity) last.emplace(unbound(std::nullopt, hint.velocity));
+  if (!last || last->remaining().empty()) last.emplace(unbound(hint.place, std::nullopt));
+  if (last->remaining().empty() || mass_of(last->remaining()) >= kNearlyAll * mass_of(particles)) return last->system();
+  // A frame is a guess, and what it has cost never returns. So all begin again in the frame that it has led to, until
+  // that changes nothing.
+  for (int restart = 0; restart < kMaxRestarts; ++restart) {
+    const Unbinding next = unbound(std::nullopt, last->nucleus_velocity());
+    if (next.remaining().empty()) break;
+    const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
+    last.emplace(next);
+    if (less >= kNearlyAll * more) break;
+  }
+  return last->system();
 }
 
 BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run) {
