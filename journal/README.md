@@ -193,6 +193,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Measurements
 
+- [An ordinary network](an-ordinary-network.md): the day with small packets and Reno, release 0.7's figures on it, and where a step's 3 s go.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bugs/caches-exceed-a-small-machine.md).
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.
@@ -233,6 +234,8 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
+- [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
+- [The debris of a heavier galaxy that a dense one tears up is in no group (open)](bug-debris-of-the-heaviest-is-in-no-group.md)
 - [`centres` can list a galaxy twice (open)](bug-centres-lists-a-galaxy-twice.md)
 - [A plain `centres` mixes a host's particles into an overlapping satellite's velocity (open)](bug-centres-mixes-velocities.md)
 - [A resting galaxy's velocity jumps, and `centres`, `bound` and `groups` disagree on it (open)](bug-resting-galaxys-velocity-jumps.md)
