@@ -210,7 +210,10 @@ std::vector<size_t> Unbinding::innermost_first() const {
 // small remnant.
 void Unbinding::find_nucleus() {
   std::vector<size_t> order = innermost_first();
-  const Vector estimate = median_velocity(std::span(order).first(std::min(kSeedParticles, order.size())));
+  // The mean of what a noisy estimate binds leans toward that estimate, so a known frame takes its place.
+  const Vector estimate = frame_rule_ == Frame::fixed
+                              ? *first_frame_
+                              : median_velocity(std::span(order).first(std::min(kSeedParticles, order.size())));
   const auto bound = std::stable_partition(order.begin(), order.end(), [&](size_t i) { return is_bound(i, estimate); });
   const auto massive = std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
   if (massive == order.end()) return;  // Nothing is bound, in any frame.

@@ -126,7 +126,8 @@ def test_satellites_that_have_merged_are_one_group(start_pool, tmp_path):
     assert after.groups().masses[1] == pytest.approx(bound.mass.sum(), rel=0.05)
 
 
-@pytest.mark.parametrize("seed, galaxy", [(103, 2), (108, 5)], ids=["ploughing through its host", "being stripped"])
+@pytest.mark.parametrize("seed, galaxy", [(103, 2), (108, 5), (302, 6)],
+                         ids=["ploughing through its host", "being stripped", "near its end"])
 def test_a_satellite_keeps_its_own_particles_and_takes_no_others(start_pool, seed, galaxy):
     pool = start_pool("--ic", satellites.family(seed, 10, 40_000), "--dt", 0.002, "--substeps", 150, "--accuracy", 0.01,
                       "--steps", 1, "--servers", 2, "--stay")

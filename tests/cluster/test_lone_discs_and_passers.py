@@ -83,3 +83,21 @@ def test_a_satellite_takes_little_of_the_disc_about_it(start_pool, tmp_path):
     run = run_of(start_pool, tmp_path, *disc_with(np.random.default_rng(0), 180, 0.05, 1))
     own, (_, listed) = run.bound(id_range=[6001, 6180]).mass, run.groups().masses
     assert listed == pytest.approx(own, rel=0.2)
+
+
+@pytest.mark.parametrize("seed", [2, 3, 4])
+def test_the_place_between_two_discs_is_no_host(start_pool, tmp_path, seed):
+    rng = np.random.default_rng(seed)
+    first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 3200)
+    second = positions + (3, 0, 0), velocities * 0.8**0.5 + (0, 0.9, 0), masses * 0.8
+    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second))).groups()
+    assert groups.masses == pytest.approx([1, 0.8], rel=0.1)
+
+
+def test_a_flat_core_between_two_compact_satellites_is_their_host(start_pool, tmp_path):
+    rng = np.random.default_rng(1)
+    host, first, second = plummer(rng, 4000, 1, 3), plummer(rng, 800, 0.2, 0.15), plummer(rng, 600, 0.15, 0.15)
+    first = first[0] + (-1, 3, 0), first[1] + (-0.3, 0, 0), first[2]
+    second = second[0] + (2.5, 0, 0), second[1] + (0, 0.3, 0), second[2]
+    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, first, second))).groups()
+    assert groups.masses == pytest.approx([1, 0.2, 0.15], rel=0.05)
