@@ -61,6 +61,14 @@ Looking for it only in what the other peaks leave lost it beside two compact sat
 
 All the misses were remnants near their end, which have several self-bound sets. The last rule is close to the reference's own, so the agreement shows that both follow one definition, and not that such a remnant has one true mass.
 
+The seeds 301 to 312 then had 11 misses among 427, for three reasons.
+
+| Misses | At fault | The cure |
+|---|---|---|
+| 7, by 20 to 140% | The reference. Three satellites had swallowed another or caught its debris | It unbinds that debris too. It takes from the catalogue only whose it is. Offering it all debris of lighter satellites was tried, but counts streams that the product gives to the main host on purpose |
+| 3, by 5 to 8% | The reference. It stopped after two frames, where a remnant still went from 156 to 147 particles, and it never tried the centre of mass | It repeats until nothing changes, in both frames of the guide |
+| 1, by 16% | The finder. Its next frame was the mean of what the median of 31 particles binds, which leans toward that noisy median | It takes the mean of what the last frame binds, and repeats until the mass changes by under 1%. Repeating alone made that miss 22% |
+
 What a system loses first went to the deepest potential at its place. A tester (a model) showed that this is nearly always the main host's, so two merging satellites lacked 38% of their mass until their cores met.
 It now goes to the system with the strongest tide, if it is bound to that. That alone gave one satellite a passing stream, and 16% too much, so the two must also be closer than halfway to the main host.
 
