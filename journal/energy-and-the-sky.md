@@ -64,6 +64,8 @@ The interpolation's own gain was not measured apart from the angle's.
 
 A leaf's quadrupole does not show the well of one heavy particle in it, so stars beside black holes were off by several percent. Giving small families a leaf for each particle mended only holes with a softening of their own.
 Now a census also finds each leaf's greatest mass, and a leaf is split while that particle's lost well could be 0.2% of the potential. Sums of powers of the masses would have needed no greatest value, but they either overflow or overstate it in a leaf of thousands.
+We first split for every such particle. The outer halo of `merger` with a million particles then filled the model, which took 12 s in place of 1.4, and beside some of 5,000 heavy particles the potential stayed 24% off.
+So the heaviest 24,000 of a family go first, if they stand out from the rest, and the rest follow only in a family of up to 65,536. Those two cases then took 1.4 s and were 2e-4 off. 12,000 heavy particles no longer all fit, and one of 30 neighbours was 3% off.
 Such splits may take only three quarters of the cells, because they uncover close pairs, which are rough. A cell of a few heavy leaves also has a large octupole, so it is opened if that could be 0.1% of the potential.
 
 With 3,000 holes among 30,000 stars, the median error is 6e-5 and the worst 3e-3 (`test_potentials_beside_heavy_particles.py`, by bins). 9,000 tight pairs still do not fit, and are refused.

@@ -59,3 +59,16 @@ def test_the_potential_has_its_promised_accuracy(case: str, start_pool: Any, tmp
     for i in np.flatnonzero(world.mass == NEIGHBOUR)[:10]:
         one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
         assert one["mean_potential"][0] == pytest.approx(world.potential[i], rel=4e-3)
+
+
+def test_a_large_crowd_leaves_the_room_to_the_heavy_particles(start_pool: Any, tmp_path: Path) -> None:
+    rng = np.random.default_rng(5)
+    snapshot = with_retinue(rng, blob(rng, 1500, 8)) + blob(rng, 70_000)
+    flags = "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 0.01, 1e-9).flags(), "--steps", 0
+    pool = start_pool(*flags, "--stay", "--servers", 2)
+    driftwell("evolve", *flags, "--forces", "--threads", 2, "--out", tmp_path / "true.hdf5")
+    world = read_hdf5(tmp_path / "true.hdf5")
+    pool.wait_for_step(0)
+    for i in np.flatnonzero(world.mass == NEIGHBOUR)[:30]:
+        one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
+        assert one["mean_potential"][0] == pytest.approx(world.potential[i], rel=4e-3)

@@ -34,6 +34,9 @@ constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 2e-2;
 // Smoothing shows only in the neighbours of that particle, so leaves are split for it only with the room that roughness
 // leaves.
 constexpr double kWantedGraininess = 2e-3;
+constexpr double kMostHeavyParticles = 24'000;  // Of a family. So many take about all of that room.
+// What is left goes to the family's other particles if it has no more than these. The wells of more hardly show.
+constexpr uint64_t kMostInAGrainyCrowd = 65'536;
 constexpr size_t kMaxSplitCells = 24'000;           // The model then takes up to 4 MB, and the sums of a census 16 MB.
 constexpr size_t kMaxSplitCellsForGrains = 18'000;  // The rest is for the rough leaves that this uncovers.
 constexpr int kMaxRounds = 24;
@@ -60,7 +63,8 @@ struct Family {
 
 struct RoughLump {
   double roughness;
-  double graininess;
+  double graininess;         // Of a heavy particle,
+  double crowds_graininess;  // or of one of the crowd.
   size_t family;
   Lump lump;
 };
@@ -128,6 +132,21 @@ GridBox bounds_of(const pb::Selection& selection, const Grid& grid) {
   return bounds;
 }
 
+// Particles over this mass are heavy. They are all of a small family. In a larger one they stand out from the crowd,
+// which is too large to be told apart, and must not take their room.
+double mass_of_the_crowd(const Family& family) {
+  constexpr double kStandingOut = 2;
+  std::vector<std::pair<double, double>> counts;
+  for (const Lump& lump : family.lumps) counts.emplace_back(lump.heaviest, lump.heavy_count);
+  std::ranges::sort(counts, std::greater());
+  double heavier = 0;
+  for (const auto& [mass, count] : counts) {
+    heavier += count;
+    if (heavier > kMostHeavyParticles) return kStandingOut * mass;
+  }
+  return 0;
+}
+
 // How much of the well of a lump's heaviest particle its cloud can lack, at this distance from the lump's centre.
 double lost_well(const Lump& lump, double leaf_width, double softening, double gap) {
   const double offset = std::min(lump.radius * std::sqrt(lump.mass / lump.heaviest - 1), leaf_width);
@@ -146,6 +165,7 @@ std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector
   for (size_t index = 0; index < families.size(); ++index) {
     const Family& family = families[index];
     const double softening = physics.softening[family.any_type] / physics.grid.position_unit;
+    const double crowd = mass_of_the_crowd(family);
     for (const Lump& lump : family.lumps) {
       if (lump.radius == 0) continue;
       Particle probe{.type = family.any_type};
@@ -162,8 +182,10 @@ std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector
       const double quadrupole =
           physics.G * lump.mass / physics.grid.position_unit * variance / (squared * std::sqrt(squared));
       const double width = std::ldexp(1, family.tree->leaves[lump.leaf].width_bits);
-      const double well = lost_well(lump, width, softening, std::sqrt(squared_gap));
-      found.push_back({quadrupole, physics.G * well / physics.grid.position_unit, index, lump});
+      const double well =
+          physics.G / physics.grid.position_unit * lost_well(lump, width, softening, std::sqrt(squared_gap));
+      found.push_back(
+          {quadrupole, lump.heaviest > crowd ? well : 0, family.count <= kMostInAGrainyCrowd ? well : 0, index, lump});
     }
   }
   std::vector<uint32_t> all(probes.size());
@@ -173,6 +195,7 @@ std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector
   for (size_t i = 0; i < found.size(); ++i) {
     found[i].roughness /= std::abs(potentials[i]);
     found[i].graininess /= std::abs(potentials[i]);
+    found[i].crowds_graininess /= std::abs(potentials[i]);
   }
   return found;
 }
@@ -242,14 +265,18 @@ double fit(StepReader& reader, const GridBox& region, pb::MassModel& model) {
       model = model_of(reader.physics(), families);
       const std::vector<RoughLump> judged = judge_lumps(model, families, region);
       const std::vector<RoughLump> rough = those_over(judged, &RoughLump::roughness, kWantedRoughness);
-      const std::vector<RoughLump> grainy = those_over(judged, &RoughLump::graininess, kWantedGraininess);
       roughness = rough.empty() ? 0 : rough.front().roughness;
-      // A few leaves that are just over the limit are not worth another census.
-      const bool is_rough = roughness > 2 * kWantedRoughness;
-      const bool is_grainy = !grainy.empty() && grainy.front().graininess > 2 * kWantedGraininess;
-      is_refined =
-          round < kMaxRounds && ((is_rough && refine(families, rough, zoom_into, kMaxSplitCells)) ||
-                                 (is_grainy && refine(families, grainy, part_heaviest, kMaxSplitCellsForGrains)));
+      // A few leaves that are just over a limit are not worth another census.
+      const auto refines_rough = [&] {
+        return roughness > 2 * kWantedRoughness && refine(families, rough, zoom_into, kMaxSplitCells);
+      };
+      const auto refines_grains = [&](double RoughLump::*measure) {
+        const std::vector<RoughLump> grainy = those_over(judged, measure, kWantedGraininess);
+        return !grainy.empty() && grainy.front().*measure > 2 * kWantedGraininess &&
+               refine(families, grainy, part_heaviest, kMaxSplitCellsForGrains);
+      };
+      is_refined = round < kMaxRounds && (refines_rough() || refines_grains(&RoughLump::graininess) ||
+                                          refines_grains(&RoughLump::crowds_graininess));
     });
     spdlog::debug("census {} of the mass has {} lumps, with a roughness of {:.2g}", round, lumps, roughness);
     if (!is_refined) return roughness;

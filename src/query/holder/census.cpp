@@ -33,6 +33,8 @@ constexpr double kMassSteps = 1 << 26;
 constexpr double kSquaredMassSteps = 1 << 18;
 constexpr double kHeaviestSquared = 1 << 10;
 constexpr double kHeaviest = 0x1p35;
+// A census that names loners has a far smaller unit of mass, and this gives room for the square of the greatest.
+constexpr double kSquaredStepsWithLoners = 0x1p-8;
 
 constexpr int kTopBit = 63;
 constexpr size_t kMaxSplitCells = 1 << 16;  // Their leaves' words take 25 MB.
@@ -161,8 +163,8 @@ std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, con
   for (uint32_t index = 0; index < tree.leaves.size(); ++index) {
     const uint64_t* words = &sums.words[size_t{index} * kWordsWithLoners];
     if (words[kMassiveCount] == 1) {
-      lumps.push_back(
-          {index, {words[kPlaceX], words[kPlaceY], words[kPlaceZ]}, std::bit_cast<double>(words[kMassBits]), 0});
+      const auto mass = std::bit_cast<double>(words[kMassBits]);
+      lumps.push_back({index, {words[kPlaceX], words[kPlaceY], words[kPlaceZ]}, mass, 0, 1, mass});
     }
     if (words[kMassiveCount] <= 1 || words[kMass] == 0) continue;
     const CensusTree::Leaf& leaf = tree.leaves[index];
@@ -177,6 +179,11 @@ std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, con
     const double rounding = std::clamp(static_cast<double>(words[kMassiveCount]) / weight, 0x1p-48, 1.0);
     if (leaf.width_bits > 0) lump.radius = width * std::sqrt(std::max(variance, rounding));
     lump.heaviest = std::min(std::bit_cast<double>(words[kGreatestMass]), lump.mass);
+    const double relative = lump.heaviest / census.mean_mass();
+    lump.heavy_count =
+        words[kSquaredMass] == 0
+            ? lump.mass / lump.heaviest
+            : std::max(static_cast<double>(words[kSquaredMass]) / kSquaredStepsWithLoners / (relative * relative), 1.0);
     lumps.push_back(lump);
   }
   return lumps;
@@ -240,7 +247,9 @@ uint32_t LeafFinder::find(const Corner& position) {
     const auto weight = static_cast<double>(steps);
     words[kCount] += 1;
     words[kMass] += steps;
-    words[kSquaredMass] += whole(capped * capped * kSquaredMassSteps);
+    words[kSquaredMass] +=
+        whole(words_in_leaf_ == kWordsInLeaf ? capped * capped * kSquaredMassSteps
+                                             : relative_mass * relative_mass * kSquaredStepsWithLoners);
     words[kOffsetX] += whole(weight * x);
     words[kOffsetY] += whole(weight * y);
     words[kOffsetZ] += whole(weight * z);

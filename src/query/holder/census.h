@@ -75,9 +75,10 @@ struct Lump {
   uint32_t leaf;
   CensusTree::Corner centre;
   double mass;
-  double radius;        // The root mean square distance from the centre.
-  uint64_t count = 1;   // Of the particles that have mass.
-  double heaviest = 0;  // The mass of one of them, if there are several.
+  double radius;           // The root mean square distance from the centre.
+  uint64_t count = 1;      // Of the particles that have mass.
+  double heaviest = 0;     // The mass of one of them.
+  double heavy_count = 1;  // How many are about that heavy: their summed squared masses over its own.
 };
 
 // One for each leaf that has mass, of a census that names loners. Throws DataError if the sums are not its own.
