@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Compares `groups` with direct unbinding, for satellites that orbit in a live host.
 
-Both go by the galaxies' labels, and by which particles began in each nucleus. A satellite may have swallowed another, or
-caught some of its debris. The reference takes from the catalogue only which satellites those are, and unbinds all that
-they have lost together with the satellite's own particles. A satellite that wrongly counts as swallowed is not found.
+Both go by the galaxies' labels, and by which particles began in each nucleus. A satellite may have swallowed another,
+or caught some of its debris. The reference takes from the catalogue only which satellites those are, and unbinds all
+that they have lost together with the satellite's own particles. One that wrongly counts as swallowed is not found.
 """
 
 import argparse
@@ -38,7 +38,7 @@ def settle(candidates: Snapshot, bound: Snapshot, frame_of: Callable[[Snapshot],
 
 
 def held_of(candidates: Snapshot, guess: Snapshot) -> Snapshot:
-    """What is bound in the frame of the nucleus, or in that of the centre of mass if that keeps more, and two thirds."""
+    """What is bound in the frame of the nucleus, or of the centre of mass if that keeps more, and two thirds."""
     by_nucleus = settle(candidates, guess, lambda bound: bound[:max(100, len(bound) // 20)])
     if by_nucleus.mass.sum() >= 0.99 * candidates.mass.sum():
         return by_nucleus
