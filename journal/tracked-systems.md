@@ -69,6 +69,8 @@ The seeds 301 to 312 then had 11 misses among 427, for three reasons.
 | 3, by 5 to 8% | The reference. It stopped after two frames, where a remnant still went from 156 to 147 particles, and it never tried the centre of mass | It repeats until nothing changes, in both frames of the guide |
 | 1, by 16% | The finder. Its next frame was the mean of what the median of 31 particles binds, which leans toward that noisy median | It takes the mean of what the last frame binds, and repeats until the mass changes by under 1%. Repeating alone made that miss 22% |
 
+Those seeds now have 428 satellites, all within 3.5%.
+
 What a system loses first went to the deepest potential at its place. A tester (a model) showed that this is nearly always the main host's, so two merging satellites lacked 38% of their mass until their cores met.
 It now goes to the system with the strongest tide, if it is bound to that. That alone gave one satellite a passing stream, and 16% too much, so the two must also be closer than halfway to the main host.
 

@@ -208,7 +208,7 @@ class ClumpSearch {
       if (host != hosts.begin()) background.hosts.push_back(*host->well);
       for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
       std::optional<Clump> clump =
-          nucleus.well ? Clump(*nucleus.well) : grow(nucleus, std::move(background), rest, Precision::fine);
+          nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest, Precision::fine);
       if (!clump) continue;
       hosts.push_back({.middle = clump->middle(),
                        .radius = clump->well().half_mass_radius(),
