@@ -148,6 +148,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
+- [Queries that starved](queries-that-starved.md): why first tries failed, answering without a leader, and signs of life.
 - [Why queries wait](why-queries-wait.md): the causes on 80 and 600 machines, slack and overdue work, when visited steps are repaired, and the log alone.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
@@ -269,7 +270,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](bug-scrub-is-late-on-slow-disks.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
-- [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](bug-small-runs-pass-their-cores.md)
 - [Snapshot files that a leader's crash has left can make `remove` refuse](bug-left-over-snapshot-blocks-a-removal.md)

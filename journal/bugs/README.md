@@ -402,6 +402,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [Some queries timed out under the full load](some-queries-time-out.md)
 - [The columns of a list were mixed, and exact IDs in floating point were refused](columns-of-a-list-were-mixed.md)
 - [Massless tracers had no means](tracers-had-no-means.md)
 - [A barred server computed answers, and its rows outlasted its bar](barred-server-computes-answers.md)

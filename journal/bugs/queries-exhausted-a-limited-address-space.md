@@ -12,7 +12,7 @@ There is one arena of `malloc` for each GiB, since each reserves 64 MiB at a tim
 
 **The test.** `tests/cluster/test_many_queries_in_a_limited_address_space.py`. No test makes libpng fail.
 In two further trials, 120 clients asked one of three servers for pictures, histograms, `bound`, `centres` and `groups` beside a run of 400,000 particles. It mapped at most 602 of 700 MiB, and 635 of 1,024 MiB, and the run went on.
-Nearly all of those requests got a 429. On the crowded cores, every request for `groups` that was admitted [timed out](../bug-some-queries-time-out.md).
+Nearly all of those requests got a 429. On the crowded cores, every request for `groups` that was admitted [timed out](some-queries-time-out.md).
 
 **The cost.** With 1 GiB, a server works on 9 to 18 requests of researchers at once, and at first [one token could take them all](one-token-takes-all-threads.md). Fewer arenas may slow a server with many cores, which we did not measure. Without a limit nothing changes.
 

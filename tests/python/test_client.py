@@ -158,6 +158,19 @@ def test_a_hung_server_is_left_for_another(monkeypatch):
             released.set()
 
 
+def test_it_asks_for_signs_of_life_and_reads_past_them():
+    def serve(listener):
+        with listener.accept()[0] as connection:
+            if b"Prefer: progress" in connection.recv(1 << 16):
+                connection.sendall(3 * b"HTTP/1.1 100 Continue\r\n\r\n" + b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, args=[listener], daemon=True).start()
+        url, answer = f"http://127.0.0.1:{listener.getsockname()[1]}", io.BytesIO()
+        servers.Servers([url], "token", None, 60, False).fetch(answer, "/v1/steps/1/sums", once=True)
+    assert answer.read() == b"{}"
+
+
 def test_hung_servers_do_not_make_it_more_patient_but_a_slow_query_does(monkeypatch):
     silences = []
 
