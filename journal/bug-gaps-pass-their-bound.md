@@ -34,6 +34,12 @@ Of that, 1.8 s pass before the epoch ends, and 3.2 s go to loading the slices an
 A trace of that opening shows that one backup at half speed loads for 1.74 s, and no other server for more than 0.68 s. Its one slice has 0.80 million particles, where the lost server's eight have 0.37 million on average.
 The simulated run has so few particles that its first cuts are rough. Those of a real run should differ by a few per cent, so part of the miss may belong to the model. That has not been confirmed, and the test is unchanged.
 
+**A witness that works ahead no longer prolongs the wait.** Two more fields in a commit gave `simulator_hang_8_s_into_a_large_run` another history, with a gap of 5.3 s. One slow witness was still busy 1.7 s into the silence, with a step beyond the one that could not commit.
+Such work now does not count. Of 16 seeds with a hang after 8 s, the gap went from 5.3 to 4.4, 8.9 to 6.7, 6.1 to 5.3 and 4.4 to 5.0 s in four, and the rest moved by at most 0.1 s. No seed had a further false epoch. **Five seeds still pass 5 s** (6, 8, 9, 10 and 16), where six did, and so does seed 10 with a hang after 12 s.
+
+The rough first cuts are now confirmed as part of the cause. The day's stand-in has eight blocks for each server, and one slow server got 2.8 million particles in place of 1.6. With every particle as a landmark (5abd20a2), 2 of 16 seeds missed at either time.
+That change is not in the tree, because its new histories show two further misses that are not mended: `--dead-links two-labs --dead-links-at 30 --seed 3` stands still for two steps and 6.9 s without ending its epoch, and `--dead-links scattered --dead-links-at 15 --seed 2` for two steps and 5.8 s, in which four epochs end.
+
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear [are gone around](bugs/dead-links-between-labs-stopped-the-run.md).
 `driftwell_day --dead-links-at 8` tries to show that, by cutting a server off from its eight backups. With seed 1 no epoch ends and the longest gap is 4.1 s, which `simulator_dead_links_early_in_a_large_run` now requires to stay within the bound. Seeds 2 to 4 had 4.0 to 4.3 s.

@@ -149,7 +149,7 @@ void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
     case pb::Datagram::kBacklogPiece:
       return rejoining_.take_backlog_piece(from, std::move(*datagram.mutable_backlog_piece()));
     case pb::Datagram::kTestimony:
-      if (session()) session()->patience().take(from, datagram.testimony(), roles_.in_open_epoch());
+      if (session()) session()->take_testimony(from, datagram.testimony(), roles_.in_open_epoch());
       return;
     case pb::Datagram::kGiveUp:
       if (!roles_.in_open_epoch() || session()->leader() != from || session()->epoch() != Epoch{datagram.give_up()})

@@ -335,6 +335,13 @@ void Session::fail_in(std::optional<uint32_t> stint, const std::exception_ptr& f
   complain(std::move(failure_report));
 }
 
+// Work beyond the next commit does not make a wait free, since it only lengthens the gap before that commit.
+void Session::take_testimony(ServerId from, const pb::Testimony& testimony, bool is_open) {
+  Worker* worker = active_->worker();
+  const bool is_ahead = worker != nullptr && worker->runner().step() > parts_.metadata.history().end();
+  patience_.take(from, testimony, is_open && !is_ahead);
+}
+
 Duration Session::grace_for(ServerId peer, Duration time_left) {
   return patience_.grace_for(peer, time_left, active_->worker() ? active_->layouts().rbegin()->second : nullptr);
 }

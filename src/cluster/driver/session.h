@@ -50,7 +50,7 @@ class Session {
   PoolPace::Runs runs() const;
   // For how long the step under way has kept this server busy, at most, among the runs that set the pace.
   double busy_s() const;
-  Patience& patience() { return patience_; }
+  void take_testimony(ServerId from, const pb::Testimony& testimony, bool is_open);
   void clear_blocked_reason() { blocked_reason_ = {}; }
 
   void receive(const net::Arrival& arrival);

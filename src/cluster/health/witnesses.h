@@ -1,6 +1,7 @@
 // At the start of a large run a sound server can go unheard for seconds (grace.h). Before that patience is cut short,
 // the server that waits asks a few others, the witnesses, which each probe the silent one. The wait goes on for as long
-// as any of them has had an answer, or is still busy with its own step, since waiting then costs nothing.
+// as any of them has had an answer, or is still busy with the next step to be committed, since waiting then costs
+// nothing.
 #pragma once
 
 #include <map>
