@@ -42,6 +42,7 @@ struct VersionConstants {
   bool has_wider_limits = false;
   bool sums_whole_masses = false;
   bool shares_direct_sums = false;
+  bool shared_walks_heed_pulls = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -114,7 +115,8 @@ constexpr VersionConstants kVersions[] = {
      .has_shortcuts = true,
      .sums_whole_masses = true,
      .shares_direct_sums = true},
-    // Version 12 has the same forces. Its built-in galaxies differ (dynamics/galaxy/models.h).
+    // Version 12: see journal/bugs/inner-edge-of-a-soft-shell.md. Its built-in galaxies differ too
+    // (dynamics/galaxy/models.h).
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 7e-4, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
@@ -126,7 +128,8 @@ constexpr VersionConstants kVersions[] = {
      .heeds_weakest_field = true,
      .has_shortcuts = true,
      .sums_whole_masses = true,
-     .shares_direct_sums = true},
+     .shares_direct_sums = true,
+     .shared_walks_heed_pulls = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -195,6 +198,7 @@ Rules::Rules(const Physics& physics)
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
   blurs_itself = !constants.guards_only_where_needed;
   has_shortcuts = constants.has_shortcuts;
+  shared_walks_heed_pulls = constants.shared_walks_heed_pulls;
   has_wider_limits = constants.has_wider_limits;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.

@@ -102,8 +102,11 @@ struct Rules {
   bool blurs_itself;
   // Rough pair kernels, and second walks that a bucket shares. Small runs and precise ones have neither.
   bool has_shortcuts;
-  // With those, a wider angle within the buckets, and more tolerance for sparse leaves. Thin discs then miss the
-  // accuracy, since the errors of sources in one plane add up.
+  // Whether a shared walk's tolerance shrinks as the pulls outgrow the field. It is not repeated until it settles, as a
+  // leaf's own is, and more pulls make more errors.
+  bool shared_walks_heed_pulls;
+  // With those shortcuts, a wider angle within the buckets, and more tolerance for sparse leaves. Thin discs then miss
+  // the accuracy, since the errors of sources in one plane add up.
   bool has_wider_limits;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.

@@ -316,7 +316,8 @@ class Walker {
       return false;
     }
     rules.precise = true;
-    const float tolerance = std::ldexp(1.F, std::ilogb(kRefinement * allowed));  // So that neighbours agree.
+    const float share = rules.shared_walks_heed_pulls ? std::sqrt(std::min(allowed / rules.accuracy / pulls, 1.F)) : 1;
+    const float tolerance = std::ldexp(1.F, std::ilogb(kRefinement * share * allowed));  // So that neighbours agree.
     ParentState state;
     const Outcome outcome = descend(rules, route, tolerance, state);
     if (outcome != Outcome::done) return outcome == Outcome::lacks_cells;
