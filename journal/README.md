@@ -25,6 +25,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [The force method](force-method.md): a fast multipole method with 16 targets in the SIMD lanes.
 - [When to accept a cell](force-accuracy.md): five changes that made the criterion hold for awkward input.
+- [How much margin the forces have](margin-of-the-forces.md): a third of the limits in round systems, nearly all in faint streams, and three ways to measure the error in a run.
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
 - [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
