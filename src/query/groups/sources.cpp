@@ -97,8 +97,6 @@ class ClumpSearch {
   }
 
  private:
-  enum class Precision { rough, fine };
-
   std::vector<Body> bodies_in(const Ball& ball) const {
     return bodies_of(sampler_.physics(), draw_label(sampler_, ranges_, ball).particles);
   }
@@ -135,8 +133,10 @@ class ClumpSearch {
     const double mass = mass_of(whole_.particles);
     Phase middle = middle_of(whole_);
     const std::optional<Clump> clump =
-        grow(top, {middle, {}, {middle}}, bodies_of(sampler_.physics(), whole_.particles), Precision::rough);
+        grow(top, {middle, {}, {middle}}, bodies_of(sampler_.physics(), whole_.particles));
     if (!clump || clump->mass() > kGreatestShare * mass) return std::nullopt;
+    // The middle of a disc stands out in the first sphere too, but fades in the next.
+    if (clump->well().ball().radius <= kGrowth * top.radius) return std::nullopt;
     const Sample rest = without({&*clump, 1});
     if (!(mass_of(rest.particles) > 0)) return std::nullopt;
     middle = middle_of(rest);
@@ -174,11 +174,19 @@ class ClumpSearch {
            });
   }
 
-  // Its middle is taken again once its heaviest satellites have their particles.
+  // Its middle is that of what its heaviest satellites leave, and what they take depends on that middle.
   void add_host(const Nucleus& host) {
+    constexpr int kMaxMoves = 8;
+    constexpr double kSettled = 0.05;  // Of the distance to the heaviest satellite.
     nuclei_.push_back(host);
-    fit_all(1 + kLeadingPeaks);
-    if (const Sample rest = without(clumps_); mass_of(rest.particles) > 0) nuclei_.front().middle = middle_of(rest);
+    for (int move = 0; move < kMaxMoves; ++move) {
+      fit_all(1 + kLeadingPeaks);
+      const Sample rest = without(clumps_);
+      if (clumps_.empty() || !(mass_of(rest.particles) > 0)) return;
+      Phase& middle = nuclei_.front().middle;
+      const Vector before = std::exchange(middle, middle_of(rest)).position;
+      if (distance(before, middle.position) < kSettled * distance(before, clumps_.back().middle().position)) return;
+    }
   }
 
   void fit_all(size_t most = SIZE_MAX) {
@@ -207,8 +215,7 @@ class ClumpSearch {
       Background background{common.value_or(host->middle)};
       if (host != hosts.begin()) background.hosts.push_back(*host->well);
       for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
-      std::optional<Clump> clump =
-          nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest, Precision::fine);
+      std::optional<Clump> clump = nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest);
       if (!clump) continue;
       hosts.push_back({.middle = clump->middle(),
                        .radius = clump->well().half_mass_radius(),
@@ -224,10 +231,18 @@ class ClumpSearch {
   // left of the rest.
   Background about(const Ball& ball, Background background, std::vector<Body> rest, const std::optional<Clump>& clump,
                    size_t controls) const {
-    for (size_t control = 0; control < controls; ++control)
-      background.controls.push_back(
-          bodies_in({control_place(background.centre, ball.middle, control), ball.radius, ball.speed}));
-    sampler_.reader().compute(rest.size(), [&] {
+    size_t count = 0;
+    for (size_t control = 0; control < controls; ++control) {
+      const Phase place = control_place(background.centre, ball.middle, control);
+      count += background.controls.emplace_back(bodies_in({place, ball.radius, ball.speed})).size();
+    }
+    sampler_.reader().compute(rest.size() + count * clumps_.size(), [&] {
+      // Another satellite that happens to lie in a control says nothing about the host.
+      for (const Clump& other : clumps_) {
+        if (other.middle().position == background.centre.position) continue;
+        for (std::vector<Body>& control : background.controls)
+          std::erase_if(control, [&](const Body& body) { return other.holds(body); });
+      }
       std::erase_if(rest, [&](const Body& body) { return body.mass == 0 || (clump && clump->holds(body)); });
       if (!rest.empty())
         background.hosts.push_back(well_of_host(sampler_.physics().G, rest, background.heavier.front()));
@@ -245,9 +260,8 @@ class ClumpSearch {
     return clump;
   }
 
-  // One control is enough to find how far a clump reaches. A fine fit then takes all of them.
-  std::optional<Clump> grow(const Nucleus& nucleus, const Background& hosts, const std::vector<Body>& rest,
-                            Precision precision) const {
+  // One control is enough to find how far a clump reaches. The last fit then takes all of them.
+  std::optional<Clump> grow(const Nucleus& nucleus, const Background& hosts, const std::vector<Body>& rest) const {
     std::optional<Clump> best;
     double best_count = 0, best_reach = 0;
     bool is_alone = false;
@@ -275,7 +289,7 @@ class ClumpSearch {
       ball.speed = 2 * std::sqrt(-2 * best->well().potential_at(0));
       if (has_settled) break;
     }
-    if (!best || is_alone || precision == Precision::rough) return best;
+    if (!best || is_alone) return best;
     ball.radius = best_reach;
     return fit(ball, bodies_in(ball), about(ball, hosts, rest, best, kControls));
   }
