@@ -46,6 +46,11 @@ So the rank removes the bias, and the other two the noise. A particle that its h
 The product still failed on half of the pairs of discs, for another reason: the median of their mass passed for a host without a peak. Rejecting such a host if the rest is denser about a peak missed one pair in eight.
 Looking for it only in what the other peaks leave lost it beside two compact satellites, since one of them had taken it whole. It now counts if, without it, some peak gets particles whose middle is nearer to that host than to the peak.
 
+Fresh seeds then showed a tilted disc of half the mass, 2.5 scales from its host, whose peak has only 0.6 to 1 times the prominence that counts. Of 10 such pairs four were one group, and two were 68 and 109% off.
+Moving the host without a peak until it settles mended those two, but the middle of the larger disc was still cut out as a satellite in 2 of 20. Comparing its velocity with its neighbours' did not help, and demanding that it outgrow its first sphere left 1 of 30.
+So the two best peaks that noise could have made are now tried too. All of 40 pairs are then found, and 39 within 13%. The worst is 29% too light.
+Two satellites of 115 particles that lie about two of their scales apart are still one peak, and only one of them is found unless the other is named.
+
 ## Masses
 
 `bench/catalogue_accuracy.py --n 40000` has 602 cases in the seeds 201 to 216. The rules were chosen on these. [The guide](../docs/concepts/performance.md#series-and-catalogues) has the result on other seeds.

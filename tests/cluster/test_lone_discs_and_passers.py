@@ -101,3 +101,12 @@ def test_a_flat_core_between_two_compact_satellites_is_their_host(start_pool, tm
     second = second[0] + (2.5, 0, 0), second[1] + (0, 0.3, 0), second[2]
     groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(host, first, second))).groups()
     assert groups.masses == pytest.approx([1, 0.2, 0.15], rel=0.05)
+
+
+@pytest.mark.parametrize("seed", [20, 27, 53])
+def test_a_tilted_disc_that_is_hardly_a_peak_has_its_mass(start_pool, tmp_path, seed):
+    rng = np.random.default_rng(seed)
+    first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 2000)
+    second = positions[:, [0, 2, 1]] + (2.5, 0, 0), velocities[:, [0, 2, 1]] * 0.5**0.5 + (0, 0.7, 0), masses / 2
+    groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second))).groups()
+    assert groups.masses == pytest.approx([1, 0.5], rel=0.15)

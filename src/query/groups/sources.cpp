@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint64_t kSampleAtAPeak = 256, kSampleToFit = 8000;
 constexpr size_t kMaxPeaks = 5000;  // Each system is compared with each.
+constexpr size_t kMostFaintPeaks = 2;
+constexpr double kLeastProminence = 0.5;
 constexpr size_t kNearestToAPeak = 32;
 // A clump is fitted in spheres that grow by this factor, until that adds less than this share to it.
 constexpr double kGrowth = 3, kGainThatMatters = 0.2;
@@ -30,6 +32,7 @@ struct Nucleus {
   double radius = 0;
   double mass = 0;           // A first guess at its system's.
   double extent = 0;         // If nothing is bound within this distance, it is no system.
+  bool is_doubtful = false;  // Its peak may be no system of its own.
   bool is_sharp = false;     // Its middle comes from many particles.
   std::optional<Well> well;  // Set if an unbinding has already told it from the others.
 };
@@ -45,12 +48,20 @@ std::vector<std::vector<Nucleus>> nuclei_at_peaks(Sampler& sampler, const Labels
                                                   std::optional<size_t> most_peaks) {
   std::vector<DensityPeak> peaks =
       survey_peaks(sampler.reader(), sampler.selection(), sampler.types(), kSampleForClumps).peaks;
+  // The best few that noise could have made are tried too, since the controls see velocities and the survey does not.
+  std::vector<DensityPeak> faint;
+  std::ranges::copy_if(peaks, std::back_inserter(faint), [](const DensityPeak& peak) {
+    return !peak.is_significant() && peak.prominence >= kLeastProminence;
+  });
+  std::ranges::stable_sort(faint, std::greater(), &DensityPeak::prominence);
+  faint.resize(std::min(kMostFaintPeaks, faint.size()));
   std::erase_if(peaks, [](const DensityPeak& peak) { return !peak.is_significant(); });
   std::ranges::stable_sort(peaks, std::greater(), &DensityPeak::mass);
   peaks.resize(std::min(most_peaks.value_or(SIZE_MAX), peaks.size()));
   if (peaks.size() > kMaxPeaks)
     throw HttpError(413, "step {} has more than {} peaks of density, which is too many for a catalogue",
                     sampler.reader().step().value, kMaxPeaks);
+  peaks.insert(peaks.end(), faint.begin(), faint.end());
   std::vector<std::vector<Nucleus>> nuclei(labels.size());
   for (const DensityPeak& peak : peaks) {
     const Sample near = sampler.draw_roughly({.ball = Ball{{peak.centre}, 2 * peak.radius}}, kSampleAtAPeak);
@@ -60,12 +71,16 @@ std::vector<std::vector<Nucleus>> nuclei_at_peaks(Sampler& sampler, const Labels
     if (by_label.empty()) continue;
     const auto& [label, bodies] =
         *std::ranges::max_element(by_label, {}, [](const auto& one) { return one.second.size(); });
+    if (!peak.is_significant() && nuclei[label].empty()) continue;
     // The survey's cells may be far wider than a small clump, so this closes in on it.
     std::vector<Body> inner = bodies;
     while (inner.size() > kNearestToAPeak)
       inner = nearest_of(inner, mean_of(inner).position, std::max(kNearestToAPeak, inner.size() * 3 / 4));
-    nuclei[label].push_back(
-        {{mean_of(inner).position, median_of(inner).velocity}, peak.radius, peak.mass, peak.saddle_distance});
+    nuclei[label].push_back({.middle = {mean_of(inner).position, median_of(inner).velocity},
+                             .radius = peak.radius,
+                             .mass = peak.mass,
+                             .extent = peak.saddle_distance,
+                             .is_doubtful = !peak.is_significant()});
   }
   return nuclei;
 }
@@ -129,14 +144,13 @@ class ClumpSearch {
   std::optional<Nucleus> host_without_a_peak() const {
     constexpr double kGreatestShare = 0.4, kApartInRadii = 4, kExtentInRadii = 10, kNoiseInSparseness = 1.15;
     Nucleus top = nuclei_.front();
+    top.is_doubtful = true;  // It may be the middle of its own host.
     top.extent = kExtentInRadii * top.radius;
     const double mass = mass_of(whole_.particles);
     Phase middle = middle_of(whole_);
     const std::optional<Clump> clump =
         grow(top, {middle, {}, {middle}}, bodies_of(sampler_.physics(), whole_.particles));
     if (!clump || clump->mass() > kGreatestShare * mass) return std::nullopt;
-    // The middle of a disc stands out in the first sphere too, but fades in the next.
-    if (clump->well().ball().radius <= kGrowth * top.radius) return std::nullopt;
     const Sample rest = without({&*clump, 1});
     if (!(mass_of(rest.particles) > 0)) return std::nullopt;
     middle = middle_of(rest);
@@ -289,6 +303,8 @@ class ClumpSearch {
       ball.speed = 2 * std::sqrt(-2 * best->well().potential_at(0));
       if (has_settled) break;
     }
+    // Noise and the middle of a disc may stand out in the first sphere, but fade in the next.
+    if (nucleus.is_doubtful && best_reach <= kGrowth * nucleus.radius) return std::nullopt;
     if (!best || is_alone) return best;
     ball.radius = best_reach;
     return fit(ball, bodies_in(ball), about(ball, hosts, rest, best, kControls));
@@ -306,12 +322,13 @@ class ClumpSearch {
     if (behind.members.size() < kFewestBehind) return false;
 
     // Until the other peaks have their particles, a lighter system may be a piece of one of theirs.
-    if (clumps_.empty() && nuclei_.size() > 1 && behind.mass < first.mass) return false;
+    if (clumps_.empty() && std::ranges::count(nuclei_, false, &Nucleus::is_doubtful) > 1 && behind.mass < first.mass)
+      return false;
     const auto outline_of = [&](const BoundSystem& system) { return Outline(bodies_of(physics, system.members)); };
     if (!first.members.empty() && are_bound(physics.G, outline_of(first), outline_of(behind))) return false;
     const Nucleus found = nucleus_of(behind, rest);
     const auto is_its_peak = [&](const Nucleus& other) {
-      return !other.well && &other != &nuclei_.front() &&
+      return !other.well && !other.is_doubtful && &other != &nuclei_.front() &&
              Ball{found.middle, kGrowth * other.radius, found.well->ball().speed / 2}.holds(other.middle);
     };
     if (std::ranges::any_of(nuclei_, is_its_peak)) return false;
