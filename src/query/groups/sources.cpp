@@ -211,7 +211,7 @@ class ClumpSearch {
     if (Nucleus& first = nuclei_.front(); !std::exchange(first.is_sharp, true)) {
       const Place place = place_of(sampler_.reader(), whole_, first.middle.position);
       const auto distance_to = [&](const Nucleus& nucleus) {
-        return distance(nucleus.middle.position, place.middle.position);
+        return nucleus.is_doubtful ? INFINITY : distance(nucleus.middle.position, place.middle.position);
       };
       if (place.density > 0 && std::ranges::min_element(nuclei_, {}, distance_to) == nuclei_.begin())
         first.middle = place.middle;
@@ -220,7 +220,9 @@ class ClumpSearch {
     const std::optional<Phase> common =
         has_few_bodies() ? std::optional(mean_of(bodies_of(sampler_.physics(), whole_.particles))) : std::nullopt;
     std::vector<Body> rest = bodies_of(sampler_.physics(), whole_.particles);
-    for (const Nucleus& nucleus : std::span(nuclei_).first(std::min(most, nuclei_.size())).subspan(1)) {
+    const auto add = [&](const Nucleus& nucleus) {
+      const auto binds_it = [&](const Clump& clump) { return clump.rank_of(nucleus.middle) < 0; };
+      if (nucleus.is_doubtful && std::ranges::any_of(clumps_, binds_it)) return;  // It is a patch of that one.
       const auto tide_of = [&](const Nucleus& host) {
         const double apart = distance(host.middle.position, nucleus.middle.position) + host.radius;
         return host.mass / (apart * apart * apart);
@@ -230,15 +232,40 @@ class ClumpSearch {
       if (host != hosts.begin()) background.hosts.push_back(*host->well);
       for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
       std::optional<Clump> clump = nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest);
-      if (!clump) continue;
+      if (!clump) return;
       hosts.push_back({.middle = clump->middle(),
                        .radius = clump->well().half_mass_radius(),
                        .mass = clump->mass(),
                        .well = clump->well()});
       std::erase_if(rest, [&](const Body& body) { return clump->holds(body); });
       clumps_.push_back(std::move(*clump));
+    };
+    std::ranges::for_each(std::span(nuclei_).first(std::min(most, nuclei_.size())).subspan(1), add);
+    for (size_t index = 0, count = clumps_.size(); index < count && most == SIZE_MAX; ++index) {
+      if (const std::optional<Nucleus> twin = nucleus_beside(clumps_[index])) add(*twin);
     }
     std::ranges::stable_sort(clumps_, {}, &Clump::mass);
+  }
+
+  // Two small clumps may share one cell of the survey. The second is a knot among the nearest bodies that none holds.
+  std::optional<Nucleus> nucleus_beside(const Clump& clump) const {
+    constexpr double kContrastInRadius = 2;  // Noise gives about 1.3.
+    std::vector<Body> bodies = bodies_in({clump.middle(), clump.well().ball().radius});
+    std::optional<Nucleus> found;
+    sampler_.reader().compute(bodies.size() * clumps_.size() + kSampleAtAPeak * kSampleAtAPeak, [&] {
+      for (const Clump& other : clumps_) std::erase_if(bodies, [&](const Body& body) { return other.holds(body); });
+      bodies = nearest_of(bodies, clump.middle().position, kSampleAtAPeak);
+      if (bodies.size() < 2 * kNearestToAPeak) return;
+      std::vector<double> radii;
+      for (const Body& body : bodies)
+        radii.push_back(distance(nearest_of(bodies, body.position, kFewestInASystem).back().position, body.position));
+      const std::vector<size_t> order = least_of(radii, radii.size());
+      const double radius = radii[order.front()];
+      if (!(radius > 0) || kContrastInRadius * radius > radii[order[order.size() * 3 / 4]]) return;
+      const std::vector<Body> inner = nearest_of(bodies, bodies[order.front()].position, kNearestToAPeak);
+      found = {.middle = {mean_of(inner).position, median_of(inner).velocity}, .radius = radius, .is_doubtful = true};
+    });
+    return found;
   }
 
   // Adds the controls, and the main host. That lies about the first heavier middle, and has what the clump has so far
