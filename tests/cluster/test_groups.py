@@ -72,7 +72,7 @@ def test_stripped_satellites_among_their_debris(serve, tmp_path):
 
 
 def test_satellites_of_a_hundred_particles_in_a_large_host(serve):
-    """Some lie on one axis through the host's centre. Two of those overlap, so at least one of them must be named."""
+    """Some lie on one axis through the host's centre. Two of those overlap."""
     rng, n, count = np.random.default_rng(4), 400_000, 115
     places = on_spheres(rng, np.geomspace(25, 200, 30))
     places[::3, :2] = 0
@@ -84,7 +84,7 @@ def test_satellites_of_a_hundred_particles_in_a_large_host(serve):
     named = [(n + 1 + k * count, n + (k + 1) * count) for k in range(len(bodies))]
     second = int(np.abs(places - (0, 0, 22.15)).sum(axis=1).argmin())
     assert np.sort(np.linalg.norm(places - places[second], axis=1))[1] < 1.1
-    for sources in named, [named[second]]:
+    for sources in named, [named[second]], None:
         groups = run.groups(sources=sources)
         assert groups.sampled.tolist() == [1] + [0] * len(bodies)
         for place, bound in zip(places, remnants):
