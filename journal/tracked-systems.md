@@ -47,9 +47,9 @@ The product still failed on half of the pairs of discs, for another reason: the 
 Looking for it only in what the other peaks leave lost it beside two compact satellites, since one of them had taken it whole. It now counts if, without it, some peak gets particles whose middle is nearer to that host than to the peak.
 
 Fresh seeds then showed a tilted disc of half the mass, 2.5 scales from its host, whose peak has only 0.6 to 1 times the prominence that counts. Of 10 such pairs four were one group, and two were 68 and 109% off.
-Moving the host without a peak until it settles mended those two, but the middle of the larger disc was still cut out as a satellite in 2 of 20. Comparing its velocity with its neighbours' did not help, and demanding that it outgrow its first sphere left 1 of 30.
+Moving the host without a peak until it settles mended those two, but the middle of the larger disc was still cut out as a satellite in 2 of 20. Comparing its velocity with its neighbours' did not help there, though it removed a false group of 52 particles from the middle of a lone disc, and demanding that it outgrow its first sphere left 1 of 30.
 So the two best peaks that noise could have made are now tried too, unless a clump binds them. On the fresh seeds 100 to 129, 29 of 30 pairs are then found, all within 16%, and 30 pairs of parallel discs are within 12%. Two of 50 earlier pairs were about 30% too light.
-Two small satellites can share one peak of the survey, so a knot among the nearest particles that no clump holds is tried as well. That finds all of 30 satellites of 115 particles on six seeds. Two that lay 6 apart on one seed were 9% off, and all others within 5%.
+Two small satellites can share one peak of the survey, so a knot among the nearest particles that no clump holds is tried as well. Beside a large clump that gave a false group of 60, so it is done only for small ones. That finds all of 30 satellites of 115 particles on six seeds. Two that lay 6 apart on one seed were 9% off, and all others within 5%.
 
 ## Masses
 

@@ -48,3 +48,9 @@ def test_a_satellite_as_wide_as_its_host_is_found(start_pool, tmp_path):
     assert own.bound_count > 400
     assert run.groups(sources=named).masses[1:] == pytest.approx([own.mass])
     assert len(run.centres(count=16, sources=named).centres) == 2
+
+
+def test_the_middle_of_a_cold_disc_is_no_satellite(start_pool):
+    step = connect(start_pool("--ic", "galaxy:n=3e4,star_fraction=0.9,seed=13", "--substeps", 30, "--accuracy", 0.01,
+                              "--steps", 2, "--servers", 2, "--stay")).wait(2)
+    assert step.groups(since=2, min_count=20).ids.tolist() == [1]

@@ -156,10 +156,12 @@ class ClumpSearch {
     middle = middle_of(rest);
     const bool is_apart =
         distance(middle.position, clump->middle().position) > kApartInRadii * clump->well().half_mass_radius();
-    const bool moves = squared_distance(middle.velocity, clump->middle().velocity) > -clump->well().potential_at(0);
+    // A patch of a disc moves against that middle too, but not against its neighbours.
+    const std::vector<Body> bodies = bodies_of(sampler_.physics(), rest.particles);
+    const Phase around = median_of(nearest_of(bodies, clump->middle().position, kFewestBehind));
+    const bool moves = squared_distance(around.velocity, clump->middle().velocity) > -clump->well().potential_at(0);
     if (!is_apart && !moves) return std::nullopt;
     // A nucleus that swings through its own halo keeps the densest part of that halo about it.
-    const std::vector<Body> bodies = bodies_of(sampler_.physics(), rest.particles);
     const auto sparseness_at = [&](const Vector& place) {
       return distance(nearest_of(bodies, place, kFewestBehind).back().position, place);
     };
@@ -249,7 +251,8 @@ class ClumpSearch {
 
   // Two small clumps may share one cell of the survey. The second is a knot among the nearest bodies that none holds.
   std::optional<Nucleus> nucleus_beside(const Clump& clump) const {
-    constexpr double kContrastInRadius = 2;  // Noise gives about 1.3.
+    constexpr double kContrastInRadius = 2;                                               // Noise gives about 1.3.
+    if (whole_.where(held_by({&clump, 1})).size() >= kFewestBehind) return std::nullopt;  // It fills many cells.
     std::vector<Body> bodies = bodies_in({clump.middle(), clump.well().ball().radius});
     std::optional<Nucleus> found;
     sampler_.reader().compute(bodies.size() * clumps_.size() + kSampleAtAPeak * kSampleAtAPeak, [&] {
