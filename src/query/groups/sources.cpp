@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint64_t kSampleAtAPeak = 256, kSampleToFit = 8000;
 constexpr size_t kMaxPeaks = 5000;  // Each system is compared with each.
+constexpr size_t kMostFaintPeaks = 2;
+constexpr double kLeastProminence = 0.5;
 constexpr size_t kNearestToAPeak = 32;
 // A clump is fitted in spheres that grow by this factor, until that adds less than this share to it.
 constexpr double kGrowth = 3, kGainThatMatters = 0.2;
@@ -30,6 +32,7 @@ struct Nucleus {
   double radius = 0;
   double mass = 0;           // A first guess at its system's.
   double extent = 0;         // If nothing is bound within this distance, it is no system.
+  bool is_doubtful = false;  // Its peak may be no system of its own.
   bool is_sharp = false;     // Its middle comes from many particles.
   std::optional<Well> well;  // Set if an unbinding has already told it from the others.
 };
@@ -45,12 +48,20 @@ std::vector<std::vector<Nucleus>> nuclei_at_peaks(Sampler& sampler, const Labels
                                                   std::optional<size_t> most_peaks) {
   std::vector<DensityPeak> peaks =
       survey_peaks(sampler.reader(), sampler.selection(), sampler.types(), kSampleForClumps).peaks;
+  // The best few that noise could have made are tried too, since the controls see velocities and the survey does not.
+  std::vector<DensityPeak> faint;
+  std::ranges::copy_if(peaks, std::back_inserter(faint), [](const DensityPeak& peak) {
+    return !peak.is_significant() && peak.prominence >= kLeastProminence;
+  });
+  std::ranges::stable_sort(faint, std::greater(), &DensityPeak::prominence);
+  faint.resize(std::min(kMostFaintPeaks, faint.size()));
   std::erase_if(peaks, [](const DensityPeak& peak) { return !peak.is_significant(); });
   std::ranges::stable_sort(peaks, std::greater(), &DensityPeak::mass);
   peaks.resize(std::min(most_peaks.value_or(SIZE_MAX), peaks.size()));
   if (peaks.size() > kMaxPeaks)
     throw HttpError(413, "step {} has more than {} peaks of density, which is too many for a catalogue",
                     sampler.reader().step().value, kMaxPeaks);
+  peaks.insert(peaks.end(), faint.begin(), faint.end());
   std::vector<std::vector<Nucleus>> nuclei(labels.size());
   for (const DensityPeak& peak : peaks) {
     const Sample near = sampler.draw_roughly({.ball = Ball{{peak.centre}, 2 * peak.radius}}, kSampleAtAPeak);
@@ -60,12 +71,16 @@ std::vector<std::vector<Nucleus>> nuclei_at_peaks(Sampler& sampler, const Labels
     if (by_label.empty()) continue;
     const auto& [label, bodies] =
         *std::ranges::max_element(by_label, {}, [](const auto& one) { return one.second.size(); });
+    if (!peak.is_significant() && nuclei[label].empty()) continue;
     // The survey's cells may be far wider than a small clump, so this closes in on it.
     std::vector<Body> inner = bodies;
     while (inner.size() > kNearestToAPeak)
       inner = nearest_of(inner, mean_of(inner).position, std::max(kNearestToAPeak, inner.size() * 3 / 4));
-    nuclei[label].push_back(
-        {{mean_of(inner).position, median_of(inner).velocity}, peak.radius, peak.mass, peak.saddle_distance});
+    nuclei[label].push_back({.middle = {mean_of(inner).position, median_of(inner).velocity},
+                             .radius = peak.radius,
+                             .mass = peak.mass,
+                             .extent = peak.saddle_distance,
+                             .is_doubtful = !peak.is_significant()});
   }
   return nuclei;
 }
@@ -97,8 +112,6 @@ class ClumpSearch {
   }
 
  private:
-  enum class Precision { rough, fine };
-
   std::vector<Body> bodies_in(const Ball& ball) const {
     return bodies_of(sampler_.physics(), draw_label(sampler_, ranges_, ball).particles);
   }
@@ -131,21 +144,24 @@ class ClumpSearch {
   std::optional<Nucleus> host_without_a_peak() const {
     constexpr double kGreatestShare = 0.4, kApartInRadii = 4, kExtentInRadii = 10, kNoiseInSparseness = 1.15;
     Nucleus top = nuclei_.front();
+    top.is_doubtful = true;  // It may be the middle of its own host.
     top.extent = kExtentInRadii * top.radius;
     const double mass = mass_of(whole_.particles);
     Phase middle = middle_of(whole_);
     const std::optional<Clump> clump =
-        grow(top, {middle, {}, {middle}}, bodies_of(sampler_.physics(), whole_.particles), Precision::rough);
+        grow(top, {middle, {}, {middle}}, bodies_of(sampler_.physics(), whole_.particles));
     if (!clump || clump->mass() > kGreatestShare * mass) return std::nullopt;
     const Sample rest = without({&*clump, 1});
     if (!(mass_of(rest.particles) > 0)) return std::nullopt;
     middle = middle_of(rest);
     const bool is_apart =
         distance(middle.position, clump->middle().position) > kApartInRadii * clump->well().half_mass_radius();
-    const bool moves = squared_distance(middle.velocity, clump->middle().velocity) > -clump->well().potential_at(0);
+    // A patch of a disc moves against that middle too, but not against its neighbours.
+    const std::vector<Body> bodies = bodies_of(sampler_.physics(), rest.particles);
+    const Phase around = median_of(nearest_of(bodies, clump->middle().position, kFewestBehind));
+    const bool moves = squared_distance(around.velocity, clump->middle().velocity) > -clump->well().potential_at(0);
     if (!is_apart && !moves) return std::nullopt;
     // A nucleus that swings through its own halo keeps the densest part of that halo about it.
-    const std::vector<Body> bodies = bodies_of(sampler_.physics(), rest.particles);
     const auto sparseness_at = [&](const Vector& place) {
       return distance(nearest_of(bodies, place, kFewestBehind).back().position, place);
     };
@@ -174,11 +190,19 @@ class ClumpSearch {
            });
   }
 
-  // Its middle is taken again once its heaviest satellites have their particles.
+  // Its middle is that of what its heaviest satellites leave, and what they take depends on that middle.
   void add_host(const Nucleus& host) {
+    constexpr int kMaxMoves = 8;
+    constexpr double kSettled = 0.05;  // Of the distance to the heaviest satellite.
     nuclei_.push_back(host);
-    fit_all(1 + kLeadingPeaks);
-    if (const Sample rest = without(clumps_); mass_of(rest.particles) > 0) nuclei_.front().middle = middle_of(rest);
+    for (int move = 0; move < kMaxMoves; ++move) {
+      fit_all(1 + kLeadingPeaks);
+      const Sample rest = without(clumps_);
+      if (clumps_.empty() || !(mass_of(rest.particles) > 0)) return;
+      Phase& middle = nuclei_.front().middle;
+      const Vector before = std::exchange(middle, middle_of(rest)).position;
+      if (distance(before, middle.position) < kSettled * distance(before, clumps_.back().middle().position)) return;
+    }
   }
 
   void fit_all(size_t most = SIZE_MAX) {
@@ -189,7 +213,7 @@ class ClumpSearch {
     if (Nucleus& first = nuclei_.front(); !std::exchange(first.is_sharp, true)) {
       const Place place = place_of(sampler_.reader(), whole_, first.middle.position);
       const auto distance_to = [&](const Nucleus& nucleus) {
-        return distance(nucleus.middle.position, place.middle.position);
+        return nucleus.is_doubtful ? INFINITY : distance(nucleus.middle.position, place.middle.position);
       };
       if (place.density > 0 && std::ranges::min_element(nuclei_, {}, distance_to) == nuclei_.begin())
         first.middle = place.middle;
@@ -198,7 +222,9 @@ class ClumpSearch {
     const std::optional<Phase> common =
         has_few_bodies() ? std::optional(mean_of(bodies_of(sampler_.physics(), whole_.particles))) : std::nullopt;
     std::vector<Body> rest = bodies_of(sampler_.physics(), whole_.particles);
-    for (const Nucleus& nucleus : std::span(nuclei_).first(std::min(most, nuclei_.size())).subspan(1)) {
+    const auto add = [&](const Nucleus& nucleus) {
+      const auto binds_it = [&](const Clump& clump) { return clump.rank_of(nucleus.middle) < 0; };
+      if (nucleus.is_doubtful && std::ranges::any_of(clumps_, binds_it)) return;  // It is a patch of that one.
       const auto tide_of = [&](const Nucleus& host) {
         const double apart = distance(host.middle.position, nucleus.middle.position) + host.radius;
         return host.mass / (apart * apart * apart);
@@ -207,27 +233,60 @@ class ClumpSearch {
       Background background{common.value_or(host->middle)};
       if (host != hosts.begin()) background.hosts.push_back(*host->well);
       for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
-      std::optional<Clump> clump =
-          nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest, Precision::fine);
-      if (!clump) continue;
+      std::optional<Clump> clump = nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest);
+      if (!clump) return;
       hosts.push_back({.middle = clump->middle(),
                        .radius = clump->well().half_mass_radius(),
                        .mass = clump->mass(),
                        .well = clump->well()});
       std::erase_if(rest, [&](const Body& body) { return clump->holds(body); });
       clumps_.push_back(std::move(*clump));
+    };
+    std::ranges::for_each(std::span(nuclei_).first(std::min(most, nuclei_.size())).subspan(1), add);
+    for (size_t index = 0, count = clumps_.size(); index < count && most == SIZE_MAX; ++index) {
+      if (const std::optional<Nucleus> twin = nucleus_beside(clumps_[index])) add(*twin);
     }
     std::ranges::stable_sort(clumps_, {}, &Clump::mass);
+  }
+
+  // Two small clumps may share one cell of the survey. The second is a knot among the nearest bodies that none holds.
+  std::optional<Nucleus> nucleus_beside(const Clump& clump) const {
+    constexpr double kContrastInRadius = 2;                                               // Noise gives about 1.3.
+    if (whole_.where(held_by({&clump, 1})).size() >= kFewestBehind) return std::nullopt;  // It fills many cells.
+    std::vector<Body> bodies = bodies_in({clump.middle(), clump.well().ball().radius});
+    std::optional<Nucleus> found;
+    sampler_.reader().compute(bodies.size() * clumps_.size() + kSampleAtAPeak * kSampleAtAPeak, [&] {
+      for (const Clump& other : clumps_) std::erase_if(bodies, [&](const Body& body) { return other.holds(body); });
+      bodies = nearest_of(bodies, clump.middle().position, kSampleAtAPeak);
+      if (bodies.size() < 2 * kNearestToAPeak) return;
+      std::vector<double> radii;
+      for (const Body& body : bodies)
+        radii.push_back(distance(nearest_of(bodies, body.position, kFewestInASystem).back().position, body.position));
+      const std::vector<size_t> order = least_of(radii, radii.size());
+      const double radius = radii[order.front()];
+      if (!(radius > 0) || kContrastInRadius * radius > radii[order[order.size() * 3 / 4]]) return;
+      const std::vector<Body> inner = nearest_of(bodies, bodies[order.front()].position, kNearestToAPeak);
+      found = {.middle = {mean_of(inner).position, median_of(inner).velocity}, .radius = radius, .is_doubtful = true};
+    });
+    return found;
   }
 
   // Adds the controls, and the main host. That lies about the first heavier middle, and has what the clump has so far
   // left of the rest.
   Background about(const Ball& ball, Background background, std::vector<Body> rest, const std::optional<Clump>& clump,
                    size_t controls) const {
-    for (size_t control = 0; control < controls; ++control)
-      background.controls.push_back(
-          bodies_in({control_place(background.centre, ball.middle, control), ball.radius, ball.speed}));
-    sampler_.reader().compute(rest.size(), [&] {
+    size_t count = 0;
+    for (size_t control = 0; control < controls; ++control) {
+      const Phase place = control_place(background.centre, ball.middle, control);
+      count += background.controls.emplace_back(bodies_in({place, ball.radius, ball.speed})).size();
+    }
+    sampler_.reader().compute(rest.size() + count * clumps_.size(), [&] {
+      // Another satellite that happens to lie in a control says nothing about the host.
+      for (const Clump& other : clumps_) {
+        if (other.middle().position == background.centre.position) continue;
+        for (std::vector<Body>& control : background.controls)
+          std::erase_if(control, [&](const Body& body) { return other.holds(body); });
+      }
       std::erase_if(rest, [&](const Body& body) { return body.mass == 0 || (clump && clump->holds(body)); });
       if (!rest.empty())
         background.hosts.push_back(well_of_host(sampler_.physics().G, rest, background.heavier.front()));
@@ -245,9 +304,8 @@ class ClumpSearch {
     return clump;
   }
 
-  // One control is enough to find how far a clump reaches. A fine fit then takes all of them.
-  std::optional<Clump> grow(const Nucleus& nucleus, const Background& hosts, const std::vector<Body>& rest,
-                            Precision precision) const {
+  // One control is enough to find how far a clump reaches. The last fit then takes all of them.
+  std::optional<Clump> grow(const Nucleus& nucleus, const Background& hosts, const std::vector<Body>& rest) const {
     std::optional<Clump> best;
     double best_count = 0, best_reach = 0;
     bool is_alone = false;
@@ -275,7 +333,9 @@ class ClumpSearch {
       ball.speed = 2 * std::sqrt(-2 * best->well().potential_at(0));
       if (has_settled) break;
     }
-    if (!best || is_alone || precision == Precision::rough) return best;
+    // Noise and the middle of a disc may stand out in the first sphere, but fade in the next.
+    if (nucleus.is_doubtful && best_reach <= kGrowth * nucleus.radius) return std::nullopt;
+    if (!best || is_alone) return best;
     ball.radius = best_reach;
     return fit(ball, bodies_in(ball), about(ball, hosts, rest, best, kControls));
   }
@@ -292,12 +352,13 @@ class ClumpSearch {
     if (behind.members.size() < kFewestBehind) return false;
 
     // Until the other peaks have their particles, a lighter system may be a piece of one of theirs.
-    if (clumps_.empty() && nuclei_.size() > 1 && behind.mass < first.mass) return false;
+    if (clumps_.empty() && std::ranges::count(nuclei_, false, &Nucleus::is_doubtful) > 1 && behind.mass < first.mass)
+      return false;
     const auto outline_of = [&](const BoundSystem& system) { return Outline(bodies_of(physics, system.members)); };
     if (!first.members.empty() && are_bound(physics.G, outline_of(first), outline_of(behind))) return false;
     const Nucleus found = nucleus_of(behind, rest);
     const auto is_its_peak = [&](const Nucleus& other) {
-      return !other.well && &other != &nuclei_.front() &&
+      return !other.well && !other.is_doubtful && &other != &nuclei_.front() &&
              Ball{found.middle, kGrowth * other.radius, found.well->ball().speed / 2}.holds(other.middle);
     };
     if (std::ranges::any_of(nuclei_, is_its_peak)) return false;
