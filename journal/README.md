@@ -234,6 +234,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
+- [`centres` is wrong while a dense satellite crosses its host's core (open)](bug-centres-of-a-satellite-in-a-core.md)
+- [A group that has merged can come back, and the pair's ID can flip (open)](bug-merged-groups-come-back.md)
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
