@@ -65,6 +65,7 @@ class Trace:
         self.arrivals: dict[str, list[Message]] = collections.defaultdict(list)
         last: dict[str, Job] = {}
         running: dict[str, Job | None] = {}
+        slices: dict[str, str] = {}
         under_way: dict[tuple[str, ...], Message] = {}
         events = [(datetime.datetime.fromisoformat(line[:23]).timestamp(), line.split()[3:]) for line in lines
                   if line.startswith(" trace ", 23)]
@@ -74,7 +75,10 @@ class Trace:
                 running[server] = None
                 step, phase, stage = rest
                 if (phase, stage) in AWAITED:
-                    running[server] = Job(server, int(step), phase, AWAITED[phase, stage], at, at, last.get(server))
+                    awaited = slices.pop(server, AWAITED[phase, stage])
+                    running[server] = Job(server, int(step), phase, awaited, at, at, last.get(server))
+            elif what == "awaits":
+                slices[server] = rest[0]
             elif what == "done" and (job := running.pop(server, None)):
                 job.end = at
                 last[server] = job
@@ -128,10 +132,11 @@ class Trace:
                 cause = "faults: from the last step to the next epoch"
                 before = next((kick for kick in reversed(kicks) if kick.step <= step and kick.end <= at), None)
             elif job.phase == "drift":
-                cause = "the plan, or a slice to take over"
+                cause = "storing a slice to take over" if job.awaited else "the plan"
             while message:
                 yield Link(cause, message.got, at, server, step)
-                yield Link(f"in transit: {message.kind}", message.sent, message.got, message.sender, step, message)
+                kind = "a slice to take over" if message.kind.startswith("slice") else message.kind
+                yield Link(f"in transit: {kind}", message.sent, message.got, message.sender, step, message)
                 at, server, before = message.sent, message.sender, message.after
                 message = self._request_of(message) if message.kind == "cells" else None
                 cause = "answering requests" if message else "other work, or waking up"

@@ -311,7 +311,9 @@ std::optional<Job> StepRunner::begin_step() {
   const Assignment& assignment = *found->second;
   for (const SliceId slice : given_away(assignment, context_.self)) replicator_.send_slice(slice);
   for (const SliceId slice : taken_over(assignment, context_.self)) {
-    if (!store_.holds(slice, assignment.previous_version)) return std::nullopt;
+    if (store_.holds(slice, assignment.previous_version)) continue;
+    trace_awaited(context_.self, slice);
+    return std::nullopt;
   }
   if (assignment.layout->is_worker) {
     if (step_ == start_.step + 1) adopt_kept_forecast(assignment);

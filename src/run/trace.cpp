@@ -15,6 +15,13 @@ void trace_message(ServerId self, const char* way, std::span<const ServerId> pee
   }
 }
 
+void trace_record(ServerId self, const char* way, std::span<const ServerId> peers, const SliceRecord& record) {
+  for (const ServerId peer : peers) {
+    spdlog::trace("{:08x} {} {} slice{} {:08x} {}", self, way, record.info.version.step.value, record.info.slice, peer,
+                  record.payload->size());
+  }
+}
+
 }  // namespace
 
 void trace_job(ServerId self, Step step, const char* phase, const char* stage) {
@@ -30,5 +37,15 @@ void trace_sent(ServerId self, std::span<const ServerId> to, const pb::StepMessa
 void trace_received(ServerId self, ServerId from, const pb::StepMessage& message) {
   trace_message(self, "got", {&from, 1}, message);
 }
+
+void trace_sent(ServerId self, std::span<const ServerId> to, const SliceRecord& record) {
+  trace_record(self, "sent", to, record);
+}
+
+void trace_received(ServerId self, ServerId from, const SliceRecord& record) {
+  trace_record(self, "got", {&from, 1}, record);
+}
+
+void trace_awaited(ServerId self, SliceId slice) { spdlog::trace("{:08x} awaits slice{}", self, slice); }
 
 }  // namespace driftwell

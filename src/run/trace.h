@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "proto/step.pb.h"
+#include "store/store.h"
 
 namespace driftwell {
 
@@ -14,5 +15,9 @@ void trace_job(ServerId self, Step step, const char* phase, const char* stage);
 void trace_end_of_job(ServerId self);
 void trace_sent(ServerId self, std::span<const ServerId> to, const pb::StepMessage& message);
 void trace_received(ServerId self, ServerId from, const pb::StepMessage& message);
+void trace_sent(ServerId self, std::span<const ServerId> to, const SliceRecord& record);
+void trace_received(ServerId self, ServerId from, const SliceRecord& record);
+// The next step cannot begin without a record of this slice.
+void trace_awaited(ServerId self, SliceId slice);
 
 }  // namespace driftwell

@@ -32,6 +32,7 @@ void RunSession::take(ServerId from, pb::Message message, SharedBytes payload) {
     case pb::Message::kRecord:
       if (!payload) throw DataError("a record came without its payload");
       early_records_.emplace_back(from, from_wire(message.record(), std::move(payload)));
+      trace_received(epoch_context_.context.self, from, early_records_.back().second);
       return take_records();
     case pb::Message::kStep:
       if (worker_) return worker_->runner().receive(from, std::move(*message.mutable_step()));

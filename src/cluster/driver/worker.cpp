@@ -41,6 +41,7 @@ void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
 void Worker::store(std::span<const ServerId> holders, const SliceRecord& record) {
   std::vector<ServerId> others(holders.begin(), holders.end());
   if (std::erase(others, context_.self) > 0) parts_.store_worker.store(record);
+  trace_sent(context_.self, others, record);
   pb::Message message = parts_.epoch_context.message();
   *message.mutable_record() = describe(record);
   parts_.epoch_context.links.send(others, Lane::store, message, record.payload);
