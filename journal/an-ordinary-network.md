@@ -55,5 +55,11 @@ So `bench/day/critical_path.py` follows the chain of jobs and messages that the 
 
 - **The network costs a third of the step.** A reply of cells has 400 kB, and takes 113 ms at the median and 555 ms at the 99th percentile, where large packets take 20 and 70 ms. A step waits for the slowest of 250 such replies.
 - **Windows that shrink while idle are the smaller part.** With `--tcp slow_start_after_idle=0`, which needs root, the healthy pool won back only a third of its loss. The rest is most likely the window that Reno keeps after a loss.
-- **A sixth of the day's step goes to servers that cannot begin,** because their plan or a slice that they take over has not come. Neither study had seen that, since the mean server waits only 0.07 s for it.
+- **A sixth of the day's step goes to servers that cannot begin,** although the mean server waits only 0.07 s for that. A second pair of days (seed 80102, 100 s) followed the chain further.
+  The plan was never late, and the disk neither. A server that takes over a slice waits for its last record: 0.24 s of a step on the ordinary network, and 0.01 s with large packets. The rest is the computing of the slice's late owner.
 - Large moves were expected to matter most. With a million particles a server they did not: the longest transit of migrants took 1.2 s.
+
+## The slowest server
+
+With large packets and the seed 80102, the chain computed for 2.2 s of a step, where the mean server was busy for 1.3 s. Without researchers and faults those were 1.7 and 1.15 s.
+Servers of full speed made up 0.85 of that chain's computing, although they are only half of the pool. They were busy for 1.0 to 1.5 s a step, and three of the four at a speed of 0.4 for under 0.9 s.
