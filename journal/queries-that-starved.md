@@ -34,11 +34,11 @@ These are from the quiet day, which had a loss of power, a slowed CPU and a paus
 
 | | Measured | Target | Cause |
 |---|---|---|---|
-| Small queries, 99th percentile | 2.1 s (median 0.27 s) | 1 s | Three waited out their client's 10 s at the paused server. Of the 25 slowest others, 20 were cutouts, and seven had asked the server of speed 0.1. For two thirds of the late ones no holder had logged slow work |
-| Wide queries, 99th percentile | 4.2 s (median 0.48 s) | 3 s | Apart from those at the paused server, all that passed 2.5 s had asked the server of speed 0.1, which made seven pictures of the burst at once |
+| Small queries, 99th percentile | 2.1 s (median 0.27 s) | 1 s | At least two waited out their client's 10 s at the paused server. Of the 25 slowest others, 21 were cutouts, and eight had asked the server of speed 0.1. For 34 of the 47 late ones no holder had logged slow work |
+| Wide queries, 99th percentile | 4.2 s (median 0.48 s) | 3 s | Apart from those at the paused server, all that passed 2.5 s had asked the server of speed 0.1, which made nine pictures of the burst |
 | Large cutouts, median | 13.9 s | 4 s | About half is the fetch from the holders, and half the sending. One Reno connection carries about 6 MB/s over 30 ms at this loss, and a cutout has 100 MB |
 
-In that day the step's own threads took 416 s of CPU. Wide scans took 40 s, sorting 30 s, rebuilding 10 s, and small scans 13 s. Bulk work, answering, the requests' threads and HTTP took 11 to 12 s each. No function had over a fifth of any of these, except for the clearing of new pages in sorting, and encryption in HTTP.
+In that day the step's own threads took 416 s of CPU. Wide scans took 40 s, sorting 30 s, rebuilding 10 s, and small scans 13 s. Bulk work, answering, the requests' threads and HTTP took 11 to 12 s each. No function had much over a fifth of any of these, except for the clearing of new pages in sorting, and encryption in HTTP.
 
 `bound` took 4.8 to 5.3 s on a crowded machine, for two galaxies and for 13. About 85% of that is the front server's own work, and most of it is force passes: each round of an unbinding computes all potentials anew, even if the last one removed a handful of particles.
 
