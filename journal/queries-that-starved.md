@@ -38,9 +38,23 @@ These are from the quiet day, which had a loss of power, a slowed CPU and a paus
 | Wide queries, 99th percentile | 4.2 s (median 0.48 s) | 3 s | Apart from those at the paused server, all that passed 2.5 s had asked the server of speed 0.1, which made nine pictures of the burst |
 | Large cutouts, median | 13.9 s | 4 s | About half is the fetch from the holders, and half the sending. One Reno connection carries about 6 MB/s over 30 ms at this loss, and a cutout has 100 MB |
 
-In that day the step's own threads took 416 s of CPU. Wide scans took 40 s, sorting 30 s, rebuilding 10 s, and small scans 13 s. Bulk work, answering, the requests' threads and HTTP took 11 to 12 s each. No function had much over a fifth of any of these, except for the clearing of new pages in sorting, and encryption in HTTP.
+Two more days with seed 61202, a slow disk and a pause, ran in turn on such a machine. In one of them, `ip route` gave BBR to the servers' routes to the client alone. The program was the same.
 
-`bound` took 4.8 to 5.3 s on a crowded machine, for two galaxies and for 13. About 85% of that is the front server's own work, and most of it is force passes: each round of an unbinding computes all potentials anew, even if the last one removed a handful of particles.
+| Connections to clients | Reno | BBR |
+|---|---|---|
+| Queries, and those never answered | 1,721 and 0 | 1,787 and 0 |
+| First tries that failed at the paused server, and elsewhere | 7 and 1 | 8 and 0 |
+| Small queries: median and 99th percentile | 0.29 and 7.1 s | 0.24 and 2.6 s |
+| Wide queries: the same | 0.75 and 5.1 s | 0.44 and 3.3 s |
+| Large cutouts, median | 12.4 s | 7.5 s |
+| Steps in 90 s | 28 | 27 |
+
+The tails of the first column owe little to Reno. During the pause, the server with the slow disk took up to 6 s to rebuild a slice, and the queries of those seconds waited for it. With BBR, about 5.5 s of a large cutout is still the fetch.
+So the first thing to try is to ask for BBR on the HTTP server's socket. One pair of days cannot show whether that costs the step a few percent. Nothing in this section has been attempted in the program.
+
+In the first day the step's own threads took 416 s of CPU. Wide scans took 40 s, sorting 30 s, rebuilding 10 s, and small scans 13 s. Bulk work, answering, the requests' threads and HTTP took 11 to 12 s each. No function had much over a fifth of any of these, except for the clearing of new pages in sorting, and encryption in HTTP.
+
+`bound` took 4.8 to 5.3 s on a crowded machine, for two galaxies and for 13. About 85% of that is the front server's own work, and most of it is force passes: each round of an unbinding computes all potentials anew, even if the last one removed a handful of particles. To subtract the potential of those few with `direct_field` should spare most of them.
 
 ## Answering without a leader
 
@@ -62,4 +76,4 @@ Our first version sent it whenever a handler ran. A client would then have waite
 ## What was not built
 
 Backups do not sort each published step from their hot slices. That would double the cost of sorting, which is 7% of the step's CPU on the day, to spare a rebuild of about 0.1 s after a fault.
-On the quiet day, three of 862 small queries were late because of such a rebuild.
+On the three quiet days, 3, 4 and 22 of about 850 small queries were late because of such a rebuild. In the last of these the rebuild read a slow disk, which sorting ahead would have avoided.
