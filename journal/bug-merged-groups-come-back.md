@@ -13,7 +13,7 @@ So a history of one group has holes, and the dense nucleus goes by either ID. In
 None did when the third sphere began on the far side of the host.
 Two spheres are enough for a group to come back, if the dense one begins within 0.2 of the other's centre. That showed in four of six draws, and the test has one of those.
 
-**The cause.** `coincide` in `src/query/groups/cores.cpp` judges each step by itself. Two systems have merged when their cores coincide in place and velocity, which a sinking nucleus does now and then before it settles.
+**The cause.** `coincide` in `src/dynamics/systems/cores.cpp` judges each step by itself. Two systems have merged when their cores coincide in place and velocity, which a sinking nucleus does now and then before it settles.
 Which of the two is the heavier is decided anew too.
 
 **What was tried.** No fix yet. One would need a memory of earlier steps, or never merge a denser core that is still self-bound. To follow the nucleus, select its galaxy or its IDs in `bound` or `centres`.
