@@ -21,7 +21,8 @@ def sphere(rng: np.random.Generator, count: int, mass: float, scale: float, x: f
     return Snapshot.of(positions + (x, 0, 0), velocities - velocities.mean(axis=0) + motion, masses)
 
 
-def run_of(start_pool: Callable[..., Any], folder: Path, spheres: list[Snapshot], numbered: bool, *flags: object) -> Any:
+def run_of(start_pool: Callable[..., Any], folder: Path, spheres: list[Snapshot], numbered: bool,
+           *flags: object) -> Any:
     world = sum(spheres[1:], spheres[0])
     galaxies = np.repeat(np.arange(1, len(spheres) + 1) * numbered, [len(part) for part in spheres])
     world.id[:] = np.arange(1, len(world) + 1) + (galaxies << 40)
