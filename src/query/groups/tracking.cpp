@@ -59,6 +59,14 @@ void name_hosts(const StepReader& reader, std::vector<Group>& groups) {
   for (Group& group : groups) group.system.outline = {};
 }
 
+// Whether two cores swing about each other by less than the wider one's size. Place and velocity trade off along such
+// an orbit, so this does not depend on its phase.
+bool orbit_within(const Core& a, const Core& b) {
+  const double radius = std::max(a.radius, b.radius), speed = std::max(a.speed, b.speed);
+  return squared_distance(a.middle.position, b.middle.position) / (radius * radius) +
+             squared_distance(a.middle.velocity, b.middle.velocity) / (speed * speed) < 1;
+}
+
 // Passes over the origins, from the lightest to the heaviest.
 class Tracker {
  public:
@@ -169,7 +177,7 @@ class Tracker {
       Result& result = measure(index, offer);
       Group* const group = result.group ? &*result.group : nullptr;
       Outcome& outcome = outcomes[index];
-      outcome.heir = merger_of(heavier, group ? group->system.core : track.core);
+      outcome.heir = merger_of(index, heavier, group ? group->system.core : track.core);
       if (!outcome.heir) {
         outcome = {group, result.offered_mass, host_of(heavier, group ? group->place.middle : track.core.middle)};
         if (group) offer.satellites.emplace(index, &group->system);
@@ -212,11 +220,26 @@ class Tracker {
     });
   }
 
-  std::optional<size_t> merger_of(std::span<const size_t> heavier, const Core& core) const {
+  // Such a satellite swings through the wider core for ages, so whether the two coincide in one step is chance. This
+  // goes by what changes slowly or never.
+  bool is_a_nucleus_in(size_t satellite, size_t host) const {
+    constexpr double kDenser = 4, kSharper = 1.5;
+    const auto density = [](const Origin& origin) {
+      return origin.bound_mass / (origin.half_mass_radius * origin.half_mass_radius * origin.half_mass_radius);
+    };
+    const Origin &lighter = origins_[satellite], &heavier = origins_[host];
+    return density(lighter) > kDenser * density(heavier) && !coincide(lighter.core, heavier.core) &&
+           kSharper * tracks_[satellite].core.radius < tracks_[host].core.radius;
+  }
+
+  std::optional<size_t> merger_of(size_t index, std::span<const size_t> heavier, const Core& core) const {
     for (size_t rank = heavier.size(); rank-- > 0;) {
       const size_t other = heavier[rank];
       const bool has_a_core = tracks_[other].core.radius < units_.length * origins_[other].half_mass_radius;
-      if (has_a_core && coincide(core, tracks_[other].core)) return other;
+      const bool has_sunk = orbit_within(tracks_[index].core, tracks_[other].core) &&
+                            !orbit_within(origins_[index].core, origins_[other].core);
+      if (!has_a_core || !(has_sunk || coincide(core, tracks_[other].core))) continue;
+      if (!is_a_nucleus_in(std::min(index, other), std::max(index, other))) return other;
     }
     return std::nullopt;
   }
@@ -263,6 +286,7 @@ std::map<size_t, Group> find_origins(Sampler& sampler, Origins& origins) {
     if (std::optional<Group> group = group_from(measurer, sampler.reader(), measurement, remnant)) {
       origin.bound_mass = group->mass;
       origin.half_mass_radius = group->half_mass_radius;
+      origin.core = group->system.core;
       origin.core_ids = group->system.core_ids;
       alone.emplace(source, std::move(*group));
     } else if (origins.sources.all[source].clump) {
