@@ -234,17 +234,10 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [`centres` is wrong while a dense satellite crosses its host's core (open)](bug-centres-of-a-satellite-in-a-core.md)
 - [A group that has merged can come back, and the pair's ID can flip (open)](bug-merged-groups-come-back.md)
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
-- [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
-- [The debris of a heavier galaxy that a dense one tears up is in no group (open)](bug-debris-of-the-heaviest-is-in-no-group.md)
-- [`centres` can list a galaxy twice (open)](bug-centres-lists-a-galaxy-twice.md)
-- [A plain `centres` mixes a host's particles into an overlapping satellite's velocity (open)](bug-centres-mixes-velocities.md)
-- [A resting galaxy's velocity jumps, and `centres`, `bound` and `groups` disagree on it (open)](bug-resting-galaxys-velocity-jumps.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)
-- [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)

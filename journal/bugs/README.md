@@ -410,6 +410,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` was wrong while a dense satellite crossed its host's core](centres-of-a-satellite-in-a-core.md)
 - [`centres` listed a galaxy twice](centres-lists-a-galaxy-twice.md)
 - [A plain `centres` mixed a host's particles into an overlapping satellite's velocity](centres-mixes-velocities.md)
 - [A resting galaxy's velocity jumped, and `centres`, `bound` and `groups` disagreed on it](resting-galaxys-velocity-jumps.md)

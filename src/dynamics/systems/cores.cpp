@@ -48,4 +48,9 @@ bool coincide(const Core& a, const Core& b) {
   return is_within(&Phase::position, &Core::radius) && is_within(&Phase::velocity, &Core::speed);
 }
 
+bool moves_with(const Core& core, const Vector& velocity) {
+  const double noise = kNoiseOfAMedian * core.speed / std::sqrt(static_cast<double>(core.count));
+  return distance(core.middle.velocity, velocity) <= noise;
+}
+
 }  // namespace driftwell

@@ -24,5 +24,7 @@ Phase middle_of_remaining(std::vector<Body> bodies);
 
 // Whether the two are at one place with one velocity, as far as the sharper of them can tell.
 bool coincide(const Core& a, const Core& b);
+// Whether the core has that velocity, as far as its particles can tell.
+bool moves_with(const Core& core, const Vector& velocity);
 
 }  // namespace driftwell

@@ -152,4 +152,13 @@ Vector velocity_of(const Shells& shells) {
   return velocity;
 }
 
+bool crosses_its_surroundings(const Shells& shells) {
+  constexpr size_t kNearSpheres = 4;
+  const std::vector<Estimate> spheres = estimates_of(shells);
+  for (size_t k = 1; k < std::min(spheres.size(), kNearSpheres); ++k) {
+    if (agreement_of(spheres.front(), spheres[k]) < 1) return true;
+  }
+  return false;
+}
+
 }  // namespace driftwell

@@ -37,4 +37,7 @@ Shells merged(std::span<const Shells> sources);
 // It is NaN if there is no mass.
 Vector velocity_of(const Shells& shells);
 
+// Whether the nucleus moves through what lies next to it. Some of that is then in its own sphere too.
+bool crosses_its_surroundings(const Shells& shells);
+
 }  // namespace driftwell

@@ -218,7 +218,8 @@ void unbind_crowded(StepReader& reader, const pb::Selection& selection, const La
   std::vector<pb::Selection> cubes;
   const auto share_of = [&](const Centre& centre) { return std::min(kSampleOfANucleus / centre.count, 1.0); };
   for (Centre& centre : centres) {
-    if (!centre.is_crowded || centre.makers.empty() || centre.count < kFewestInASystem) continue;
+    const bool is_mixed = centre.is_crowded || centre.place.is_crossing;  // A host need not have a peak of its own.
+    if (!is_mixed || centre.makers.empty() || centre.count < kFewestInASystem) continue;
     crowded.push_back(&centre);
     thin(cubes.emplace_back(within_cube(selection, centre.place.middle.position, kReachInRadii * centre.place.radius)),
          share_of(centre));
@@ -250,23 +251,33 @@ void unbind_crowded(StepReader& reader, const pb::Selection& selection, const La
   }
 }
 
-// Whether a sample of one label is densest at a centre, or too small to tell.
-bool is_at_a_centre(std::vector<Body> sampled, std::span<const Centre> centres) {
+Core densest_core(std::vector<Body> sampled) {
   constexpr size_t kInnermost = 64;
-  if (sampled.size() < kFewestInASystem) return true;
   for (const size_t fewest = std::min(kInnermost, sampled.size() / 2); sampled.size() > fewest;)
     sampled = nearest_of(sampled, median_of(sampled).position, std::max(fewest, sampled.size() / 2));
-  const Core core = core_of(sampled);
+  return core_of(sampled);
+}
+
+// A centre that another label makes stands for this one only if the two move together. Otherwise it passes through.
+bool may_stand_for(const Centre& centre, size_t label, const Core& core) {
+  return centre.makers.empty() || centre.makers.front() == label || moves_with(core, centre.place.middle.velocity);
+}
+
+// Whether a sample of one label is densest at a centre, or too small to tell.
+bool is_at_a_centre(std::vector<Body> sampled, size_t label, std::span<const Centre> centres) {
+  if (sampled.size() < kFewestInASystem) return true;
+  const Core core = densest_core(std::move(sampled));
   return std::ranges::any_of(centres, [&](const Centre& centre) {
-    return distance(centre.place.middle.position, core.middle.position) < core.radius;
+    return distance(centre.place.middle.position, core.middle.position) < core.radius &&
+           may_stand_for(centre, label, core);
   });
 }
 
 // Whether the middle of a label is one of its own peaks. Two samples of a flat core give spheres of unlike sizes, and
 // neither is more exact than the larger. Another label's peak is another system, however near it is.
-bool is_own_peak(const Place& place, size_t label, std::span<const Centre> centres) {
+bool is_own_peak(const Place& place, size_t label, const Core& core, std::span<const Centre> centres) {
   return std::ranges::any_of(centres, [&](const Centre& peak) {
-    return std::ranges::count(peak.makers, label) > 0 &&
+    return std::ranges::count(peak.makers, label) > 0 && may_stand_for(peak, label, core) &&
            distance(place.middle.position, peak.place.middle.position) < std::max(place.radius, peak.place.radius);
   });
 }
@@ -281,7 +292,7 @@ void add_diffuse_systems(StepReader& reader, const pb::Selection& selection, dou
     for (size_t i = 0; i < survey.sample.size(); ++i)
       sampled[labels.of(survey.sample.id[i])].push_back(body_of(reader.physics(), survey.sample, i));
     for (size_t label = 0; label < labels.size(); ++label) {
-      if (!is_at_a_centre(sampled[label], centres)) missing.push_back(label);
+      if (!is_at_a_centre(sampled[label], label, centres)) missing.push_back(label);
     }
   });
   const auto share_of = [&](size_t label) {
@@ -302,9 +313,10 @@ void add_diffuse_systems(StepReader& reader, const pb::Selection& selection, dou
     for (size_t ranges = labels.ranges_of(label).size(); ranges > 0; --ranges) particles.append(*part++);
     const Sample own = sample_of(std::move(particles), survey.selection, share_of(label));
     const BoundSystem bound = unbind_about_nucleus(reader.physics(), own.particles, {}, runner_of(reader));
-    if (is_at_a_centre(bodies_of(reader.physics(), bound.members), centres)) continue;
+    const std::vector<Body> members = bodies_of(reader.physics(), bound.members);
+    if (is_at_a_centre(members, label, centres)) continue;
     const Place place = place_of(reader, own.where(own.among(bound.members)), bound.nucleus);
-    if (is_own_peak(place, label, centres)) continue;
+    if (is_own_peak(place, label, densest_core(members), centres)) continue;
     if (share_of(label) < 1) {
       sampled_only.push_back(centres.size());
       surroundings.push_back({{place.middle.position, place.radius}, INFINITY, {labels.ranges_of(label)}});
@@ -344,7 +356,7 @@ Answerer ask_centres(Parameters& parameters) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);
     const Cells types = count_types(reader, selection);
     std::vector<double> positions, velocities, radii, densities;
-    for (const auto& [middle, radius, density] : find_centres(reader, selection, types, named, most)) {
+    for (const auto& [middle, radius, density, is_crossing] : find_centres(reader, selection, types, named, most)) {
       positions.insert(positions.end(), middle.position.begin(), middle.position.end());
       velocities.insert(velocities.end(), middle.velocity.begin(), middle.velocity.end());
       radii.push_back(radius);

@@ -8,10 +8,10 @@ namespace {
 // Outside a nucleus, a sample of this size is summed. It gives the velocity of a galaxy like ours to about 0.4 km/s.
 constexpr double kSampleForVelocity = 250'000;
 
-Place place_from(const Sphere& nucleus, const Vector& velocity, const Shell& innermost) {
+Place place_from(const Sphere& nucleus, const Shells& own, const Shell& innermost) {
   double mass = 0;
   for (const ShellSums& motion : innermost) mass += motion.mass;
-  return {{nucleus.centre, velocity}, nucleus.radius, mass / nucleus.volume()};
+  return {{nucleus.centre, velocity_of(own)}, nucleus.radius, mass / nucleus.volume(), crosses_its_surroundings(own)};
 }
 
 pb::Binning binning_of_motions(const Vector& centre, const pb::Binning::Axis& radii) {
@@ -42,7 +42,7 @@ Place place_of(const StepReader& reader, const Sample& members, const Vector& st
     }
     const Sphere nucleus = nucleus_of(std::move(points), start, kMinRadiusInSoftenings * softening);
     const Shells shells = shells_of(physics, members.particles, members.stands_for, nucleus.centre, nucleus.radius);
-    place = place_from(nucleus, velocity_of(shells), shells.front());
+    place = place_from(nucleus, shells, shells.front());
   });
   return place;
 }
@@ -97,7 +97,7 @@ std::vector<Place> measure_places(StepReader& reader, const pb::Selection& selec
   }
   std::vector<Place> places;
   for (size_t place = 0; place < surroundings.size(); ++place) {
-    places.push_back(place_from(surroundings[place].nucleus, velocity_of(merged(of_sources[place])),
+    places.push_back(place_from(surroundings[place].nucleus, merged(of_sources[place]),
                                 has_all(place) ? of_sources[place].front().front() : of_all[place]));
   }
   return places;

@@ -9,8 +9,9 @@ namespace driftwell {
 
 struct Place {
   Phase middle;
-  double radius = 0;   // Of the sphere whose centre it is.
-  double density = 0;  // Within that sphere.
+  double radius = 0;         // Of the sphere whose centre it is.
+  double density = 0;        // Within that sphere.
+  bool is_crossing = false;  // It moves through particles that were summed with it.
 };
 
 // Of a system with these members, which must have mass. Its nucleus is near `start`.
