@@ -112,3 +112,8 @@ Six days in a row take an hour and a half. So we meant three pools of 80 machine
 - The queries did gain. The wide ones' median fell from 1.3 to 0.7 s, and their 99th percentile from 15 to 9 s. 20 of 20,916 queries got no answer, against 437 of 18,607 with eb82e7a.
 - The report of seed 9621 counts four epochs without a fault. Each lies about a second before a planned power loss, which came from outside and so probably came early. One epoch of seed 9622 is unexplained.
 - The reports were made before any check of digests or answers.
+
+## The question of release 0.8
+
+A worker's crash has stopped 80 machines for 11 s. Mending it inside the epoch has been tried only in the simulator and on small pools, which have no relays.
+**On the same 80 machines, what does a worker's fault now cost beside a412eb5d, and have this release's fixes cost any steps?** One pair of days answers that roughly, and gives the baseline for the work on speed.
