@@ -39,8 +39,22 @@ Such work now does not count. Of 16 seeds with a hang after 8 s, the gap went fr
 
 The rough first cuts are now confirmed as part of the cause. The day's stand-in has eight blocks for each server, and one slow server got 2.8 million particles in place of 1.6. With every particle as a landmark (5abd20a2), 2 of 16 seeds missed at either time.
 That change is not in the tree, because its new histories show two further misses that are not mended: `--dead-links two-labs --dead-links-at 30 --seed 3` stands still for two steps and 6.9 s without ending its epoch, and `--dead-links scattered --dead-links-at 15 --seed 2` for two steps and 5.8 s, in which four epochs end.
-Traces of the same faults in neighbouring histories showed three likely causes, and no mend has been tested. A detour goes through whoever answers a probe first, even a resting server at a tenth of the speed, where records then queued for over a second.
+Traces of the same faults in neighbouring histories showed three likely causes. A detour goes through whoever answers a probe first, even a resting server at a tenth of the speed, where records then queued for over a second.
 A detour expires after 10 s although it is in use, and messages then waited for 1.3 s again. And `Links::tick` reports a peer of its own group as silent when the direct link is broken, even while a detour to it works, which ends the epoch.
+
+Commit 16874faf mends all three. It is not in the tree, because only these days have tried it, and the storms, drills and campaigns have not.
+Each column adds one change to the one before. The days had the finer cuts, the flags of `simulator_dead_links_*`, both kinds of cut at 15 and at 30 s, and the seeds 1 to 8.
+
+| Seconds beyond two steps | No mend | No resting forwarders | No report while a detour works | Detours in use are kept |
+|---|---|---|---|---|
+| Two labs at 30 s, seed 3 | 6.9 | 0.7 | 0.7 | 0.6 |
+| The worst of the other cuts between two labs | 3.6 | 2.4 | 2.4 | 2.4 |
+| Scattered at 15 s, seed 2 | 6.3 | 6.6 | 5.4 | 5.2 |
+| Scattered at 30 s, seed 2 | 3.3 | 8.0 | 5.6 | 5.6 |
+| The worst of the other scattered cuts | 2.2 | 3.1 | 3.1 | 3.1 |
+
+So the slow forwarder explains the first miss. Keeping detours adds a few steps to most days. The scattered cut of seed 2 still ends three or four epochs, for a cause that was not found, and it now misses at both times.
+In four of the 32 days no gap passed two steps at all, so their cut between two labs may have cut nothing.
 
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear [are gone around](bugs/dead-links-between-labs-stopped-the-run.md).
