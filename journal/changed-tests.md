@@ -680,6 +680,12 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P322 lets a token save a further second for searches for systems (539ca5ae). **The promise was relaxed,** in the commit of the product's change. It is justified, since one search's debt froze the page. The lasting share is the same, a new test holds it, and the limits of `test_token_limits.py` are unchanged.
 - P146, P278, P280, P284 and P285 follow the tracked systems, in the commit of the product's change. **They promise less,** which the new method justifies: a system without a label must be a peak of density in the step `since`, and in a large run needs more than 100 particles. `bench/catalogue_accuracy.py` now gives both sides the labels, so it is no longer an independent check of finding.
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
-- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.
-- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. Review: pending.
-- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). Review: pending
+- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. **As strict.**
+- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
+- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). **Stricter.** It settles the objection above for these scenes. The diffuse satellites and the swarm still need `sources`.
+- Another model, which wrote none of them, judged the entries from that on the tests' ports onward. It read the diffs since df3b5508, and ran nothing.
+- Four expected failures of `test_tracked_systems.py` became ordinary tests with the same scenes, seeds and limits (f35d9241, a44b7123). The resting galaxy must now also move at under 1 km/s. **Stricter,** but they share their commits with the product's code, against the rule. So do three fixtures that follow a changed interface, two in `systems_test.cpp` and one in `scheduler_test.cpp`, whose limits are the same.
+- The reference of `bench/catalogue_accuracy.py` was changed after it had shown 11 misses among 427 satellites, and that explained ten of them (7b5d02d4). It now repeats its unbinding in the finder's two frames, and takes from the catalogue whose debris a satellite has caught. **Justified, though looser.** The old reference could not count a swallowed satellite, the 5% stay, and the published figure is from fresh seeds. But it now shows only that the finder follows its own definition, and cannot see a capture that is wrong but bound.
+- P319 lets a server without a leader answer about a step, if a majority says that it has missed nothing (ad1379b7). **Justified.** Answers must be as current as before, and the new situation `no-leader`, with its planted bug, demands a 503 from a server that is cut off. It shares its commit with the product's code.
+- The first figures of the new test of counts were replaced before any full run of the tests had used them (d052a2e8). **Accepted,** since three fell and no released limit moved. But the pool's bytes rose from 27.67 to 35.04, and the commit does not say why.
+- After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
