@@ -5,8 +5,8 @@
 //  3. The sources are unbound one at a time, the lightest first. What one loses is offered to its host, which is the
 //     heavier system with the strongest tide on it if it is bound to that, or else the one whose potential is deepest
 //     there. What that host leaves goes on to its own. So nothing ever passes from a host to its satellite.
-//  4. A system whose core coincides with a heavier one's has merged with it, and offers it all that it has. But a
-//     far denser satellite that has come from elsewhere stays a system, as a nucleus, for as long as it stays sharp.
+//  4. A system whose core coincides with a heavier one's, or has sunk to an orbit within it, has merged with it, and
+//     offers it all that it has. But a far denser satellite stays a system, as a nucleus, for as long as it is sharp.
 //  5. Stripping changes which is the heavier. So 3 and 4 are repeated in the order of the masses that they gave. A
 //     satellite also takes its host's place in that order if it holds more there than the host did.
 //
