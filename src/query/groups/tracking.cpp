@@ -64,7 +64,8 @@ void name_hosts(const StepReader& reader, std::vector<Group>& groups) {
 bool orbit_within(const Core& a, const Core& b) {
   const double radius = std::max(a.radius, b.radius), speed = std::max(a.speed, b.speed);
   return squared_distance(a.middle.position, b.middle.position) / (radius * radius) +
-             squared_distance(a.middle.velocity, b.middle.velocity) / (speed * speed) < 1;
+             squared_distance(a.middle.velocity, b.middle.velocity) / (speed * speed) <
+         1;
 }
 
 // Passes over the origins, from the lightest to the heaviest.
