@@ -196,6 +196,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Measurements
 
+- [Takes and leases are built, and held back](takes-and-leases-held-back.md): where they are, and which tests they fail.
 - [An ordinary network](an-ordinary-network.md): the day with small packets and Reno, release 0.7's figures on it, and where a step's 3 s go.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bugs/caches-exceed-a-small-machine.md).

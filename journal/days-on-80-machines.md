@@ -115,5 +115,5 @@ Six days in a row take an hour and a half. So we meant three pools of 80 machine
 
 ## The question of release 0.8
 
-A worker's crash has stopped 80 machines for 11 s. Mending it inside the epoch has been tried only in the simulator and on small pools, which have no relays.
+A worker's crash has stopped 80 machines for 11 s. [Mending it inside the epoch](takes-and-leases-held-back.md) has been tried only in the simulator and on small pools, which have no relays.
 **On the same 80 machines, what does a worker's fault now cost beside a412eb5d, and have this release's fixes cost any steps?** One pair of days answers that roughly, and gives the baseline for the work on speed.
