@@ -76,7 +76,7 @@ void PinMemory::observe(const pb::Command& command) {
 
 void PinMemory::observe(const pb::Command& command, const pb::Reply& reply) {
   const pb::Command::Pin& pin = command.has_replay() ? command.replay().pin() : command.pin();
-  if (pin.owner().empty() || pin.may_be_owed() || (!reply.has_pin_asked_ms() && !reply.has_pin_number())) return;
+  if (pin.owner().empty() || pin.may_be_evicted() || (!reply.has_pin_asked_ms() && !reply.has_pin_number())) return;
   const std::lock_guard lock(mutex_);
   const Instant now = clock_.now();
   const uint64_t asked_ms = reply.has_pin_asked_ms() ? reply.pin_asked_ms() : reply.pin_number();

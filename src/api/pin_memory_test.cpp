@@ -21,7 +21,7 @@ class PinMemoryTest : public testing::Test {
     auto config = std::make_shared<pb::ClusterConfig>();
     for (uint64_t i = 0; i < count; ++i) {
       pb::Hold& hold = *config->mutable_retention()->add_holds();
-      hold.set_reason(pb::Hold::PIN);
+      hold.set_reason(pb::Hold::LEASE);
       hold.set_owner(owner);
       hold.set_asked_ms(++clock_ms_);
       hold.set_expires_ms(3'600'000);

@@ -161,7 +161,7 @@ std::string digest_to_branch_from(RemotePool& pool, const pb::Run& branch) {
   return "none";  // An honest leader refuses the branch, and says why.
 }
 
-// A step that was shown a moment ago may have left the disks. A query has the pool recompute it, if it is still owed.
+// A step that was shown a moment ago may have left the disks. A query has the pool recompute it, if it is still leased.
 bool bring_back_first_step(RemotePool& pool, const pb::Run& branch) {
   const std::string target = fmt::format("/v1/runs/{}/steps/{}", run_id_text(branch.parent()), branch.first_step());
   const HttpClient client = pool.client().with_timeout(2 * kLongestWaitForCopies);

@@ -39,7 +39,7 @@ ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
 }
 
 // Has the pool recompute the step, and waits a moment for it. Returns why it has not begun, if that is known.
-std::string ask_for_owed_step(const PoolAccess& pool, const StepKey& key, const HttpRequest& request) {
+std::string ask_for_evicted_step(const PoolAccess& pool, const StepKey& key, const HttpRequest& request) {
   const std::optional<Digest> recorded = pool.digests.find(key.run, key.step, 1).front();
   if (!recorded) return "no server has its digest";
   std::string obstacle = pool.commands.recompute(key, *recorded, request.caller.name, request.path.ends_with("/pin"));
@@ -52,30 +52,32 @@ std::string ask_for_owed_step(const PoolAccess& pool, const StepKey& key, const 
 }
 
 // A step that was promised is never refused for good. If it is no longer stored, the request waits for a replay.
-HttpResponse answer_with_owed_steps(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
+HttpResponse answer_with_evicted_steps(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
   const Instant deadline = pool.watch.now() + kLongestWaitForCopies;
   for (std::string obstacle;;) {
-    StepKey owed;
+    StepKey evicted;
     try {
       return handler(pool, request);
-    } catch (const StepIsOwed& error) {
-      owed = error.key;
+    } catch (const StepIsEvicted& error) {
+      evicted = error.key;
     }
     if (request.cancellation->cancelled()) throw ClientGone();
     if (pool.watch.now() >= deadline) {
-      if (find_replay(*pool.watch.view()->config, owed.run, owed.step)) {
-        throw BeingReplayed(503, "step {} is no longer stored, so it is being recomputed", owed.step.value);
+      const ViewPtr view = pool.watch.view();
+      if (find_replay(*view->config, evicted.run, evicted.step) ||
+          is_being_restored(*view->config, evicted.run, evicted.step)) {
+        throw BeingReplayed(503, "step {} is no longer stored, so it is being recomputed", evicted.step.value);
       }
-      throw HttpError(503, "step {} is no longer stored, and it has yet to be recomputed{}{}", owed.step.value,
+      throw HttpError(503, "step {} is no longer stored, and it has yet to be recomputed{}{}", evicted.step.value,
                       obstacle.empty() ? "" : ": ", obstacle);
     }
-    obstacle = ask_for_owed_step(pool, owed, request);
+    obstacle = ask_for_evicted_step(pool, evicted, request);
   }
 }
 
 // A run always has a latest and a newest step. If the one that this server chose is gone, the server was behind.
 HttpResponse answer_or_retry_later(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) try {
-  return answer_with_owed_steps(pool, handler, request);
+  return answer_with_evicted_steps(pool, handler, request);
 } catch (const HttpError& error) {
   const auto step = request.captures.find("step");
   const bool is_chosen_here = step != request.captures.end() && (step->second == "latest" || step->second == "newest");

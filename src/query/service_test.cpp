@@ -375,7 +375,7 @@ class ReleaseTest : public QueryServiceTest {
   uint64_t pin() {
     pool.run(1s);
     const uint64_t now_ms = std::chrono::duration_cast<std::chrono::milliseconds>(pool.now()).count();
-    hold = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {0}, 2);
+    hold = hold_on_step(pb::Hold::LEASE, SampleRun::kRun, {0}, 2);
     hold.set_owner("ada");
     hold.set_asked_ms(now_ms);
     config.mutable_retention()->set_clock_ms(now_ms);
@@ -410,7 +410,7 @@ TEST_F(QueryServiceTest, APinIsRenewedWhileItsStepIsBeingRestored) {
   EXPECT_THAT(get("/v1/steps/1/pin", request).body, HasSubstr("is being recomputed"));
   EXPECT_EQ(clients_pins, 0);
 
-  pb::Hold& pin = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {1}, 2);
+  pb::Hold& pin = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, SampleRun::kRun, {1}, 2);
   pin.set_owner("ada");
   pin.set_copies_seen_ms(1);
   show();
@@ -521,7 +521,7 @@ TEST_F(OldReplayTest, AnswersOnlyIfItHasTheRecordedDigest) {
   *replay.mutable_physics() = to_wire(sample.physics());
   replay.mutable_replay()->set_run(SampleRun::kRun);
   replay.mutable_replay()->set_stage(pb::Replay::FINISHED);
-  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kReplay, {1}, 2);
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kReplay, {1}, 2);
   pb::Commit reached;
   reached.set_step(1);
   *reached.mutable_tally() = to_wire(replayed.info.tally);

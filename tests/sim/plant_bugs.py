@@ -115,7 +115,7 @@ BUGS = {
     ],
     "pins-ignored": [
         ("cluster/catalog/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
-         "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
+         "if (hold.reason() == pb::Hold::LEASE) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
     ],
     "kept-steps-not-repaired": [
         ("cluster/repair/repair_goals.cpp", "} else if (hold.copies() > 0) {",

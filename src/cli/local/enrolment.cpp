@@ -113,7 +113,7 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
 }
 
 // The pool's clock stands still while it is stopped, so a client's pin has the rest of its time after a restart. The
-// same goes for the checkpoints that a revocation holds. The pool's own brief holds were for requests that are over.
+// same goes for the checkpoints that a revocation holds. The other leases were for requests that are over.
 bool is_dropped_on_restart(const pb::Hold& hold) {
   return hold.has_expires_ms() && !is_clients_pin(hold) && hold.reason() != pb::Hold::TRUSTED;
 }
@@ -192,7 +192,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   metadata_record.promised = std::max(metadata_record.promised, Epoch{config.epoch()}) + kNextEpoch;
   config.set_epoch(metadata_record.promised.value);
   config.clear_succession();
-  config.mutable_retention()->clear_owed();
+  for (pb::Slots& slots : *config.mutable_retention()->mutable_slots()) slots.clear_oldest_shown();
   auto& holds = *config.mutable_retention()->mutable_holds();
   holds.erase(std::remove_if(holds.begin(), holds.end(), is_dropped_on_restart), holds.end());
   config.clear_members();

@@ -10,7 +10,13 @@ namespace driftwell {
 namespace {
 
 bool is_pin_on(const pb::Hold& hold, RunId run, Step step, const std::string& owner) {
-  return hold.reason() == pb::Hold::PIN && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
+  return is_requested(hold) && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
+}
+
+std::optional<StepRange> evicted_recent_steps(const pb::Retention& retention, RunId run) {
+  const pb::Slots* slots = find_slots(retention, run);
+  if (!slots || !slots->has_oldest_shown() || slots->oldest_shown() >= slots->oldest_recent()) return std::nullopt;
+  return StepRange{{slots->oldest_shown()}, {slots->oldest_recent() - 1}};
 }
 
 }  // namespace
@@ -21,15 +27,24 @@ Rank rank_of(const pb::Hold& hold) {
   switch (hold.reason()) {
     case pb::Hold::KEPT:
       return Rank::kept;
-    case pb::Hold::PIN:
-      return is_clients_pin(hold) ? Rank::pinned : Rank::served;
-    case pb::Hold::UNPINNED:  // See `remove_pins`.
-      return hold.charged_to().empty() ? Rank::served : Rank::pinned;
-    case pb::Hold::RECENT:
-      return hold.has_expires_ms() ? Rank::served : Rank::recovery;
+    case pb::Hold::LEASE: {
+      const bool keeps_room_of_a_pin = hold.cause() == pb::Hold::LEFT && !hold.charged_to().empty();
+      return is_clients_pin(hold) || keeps_room_of_a_pin ? Rank::pinned : Rank::served;
+    }
     default:
       return Rank::recovery;
   }
+}
+
+pb::Hold::State state_of(const pb::Hold& hold) {
+  return hold.state() != pb::Hold::STORED && is_brief(hold) ? hold.state() : pb::Hold::STORED;
+}
+
+pb::Hold lease_left_on(RunId run, const StepRange& range, uint32_t copies, uint64_t expires_ms) {
+  pb::Hold lease = hold_on_steps(pb::Hold::LEASE, run, range, copies);
+  lease.set_cause(pb::Hold::LEFT);
+  lease.set_expires_ms(expires_ms);
+  return lease;
 }
 
 pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies) {
@@ -78,12 +93,28 @@ bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, con
 }
 
 bool is_readable(const pb::Hold& hold) {
-  return hold.reason() != pb::Hold::RECOVERY && hold.reason() != pb::Hold::UPLOAD;
+  return hold.reason() != pb::Hold::RECOVERY && hold.reason() != pb::Hold::UPLOAD && state_of(hold) == pb::Hold::STORED;
 }
 
-bool is_owed(const pb::Retention& retention, RunId run, Step step) {
-  return std::ranges::any_of(retention.owed(),
-                             [&](const pb::Hold& owed) { return owed.run() == run && range_of(owed).contains(step); });
+bool is_leased(const pb::Retention& retention, RunId run, Step step) {
+  const std::optional<StepRange> recent = evicted_recent_steps(retention, run);
+  return (recent && recent->contains(step)) || std::ranges::any_of(retention.holds(), [&](const pb::Hold& hold) {
+           return is_lease(hold) && hold.run() == run && range_of(hold).contains(step);
+         });
+}
+
+bool is_returning(const pb::Retention& retention, RunId run, Step step) {
+  const pb::Hold* lease = find_pin(retention, run, step, "");
+  return lease && state_of(*lease) == pb::Hold::RETURNING;
+}
+
+std::vector<StepRange> evicted_steps(const pb::Retention& retention, RunId run) {
+  std::vector<StepRange> ranges;
+  if (const std::optional<StepRange> recent = evicted_recent_steps(retention, run)) ranges.push_back(*recent);
+  for (const pb::Hold& hold : retention.holds()) {
+    if (hold.run() == run && is_evicted(hold) && !hold.may_lack_commits()) ranges.push_back(range_of(hold));
+  }
+  return ranges;
 }
 
 bool is_being_branched(const pb::ClusterConfig& config, RunId run) {
@@ -115,6 +146,7 @@ std::set<Step> steps_held_for(const Wanted& holds, std::initializer_list<pb::Hol
   std::set<Step> steps;
   for (const pb::Hold& hold : holds) {
     if (std::ranges::find(reasons, hold.reason()) == reasons.end()) continue;
+    if (is_lease(hold) && !(is_requested(hold) && is_readable(hold))) continue;
     for (const Step step : steps_of(hold, end)) steps.insert(steps.end(), step);
   }
   return steps;
@@ -123,7 +155,7 @@ std::set<Step> steps_held_for(const Wanted& holds, std::initializer_list<pb::Hol
 std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end) {
   using Hold = pb::Hold;
   return steps_held_for(config, run,
-                        {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::PIN, Hold::BRANCH, Hold::TRUSTED}, end);
+                        {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::LEASE, Hold::BRANCH, Hold::TRUSTED}, end);
 }
 
 std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const pb::Run& run,
@@ -141,7 +173,7 @@ std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const p
 Step oldest_recent_step(const pb::ClusterConfig& config, RunId run) {
   std::vector<StepRange> ranges;
   for (const pb::Hold& hold : wanted(config, run)) {
-    if (hold.reason() == pb::Hold::RECENT) ranges.push_back(range_of(hold));
+    if (hold.reason() == pb::Hold::RECENT || hold.cause() == pb::Hold::SHOWN) ranges.push_back(range_of(hold));
   }
   if (ranges.empty()) return {};
   std::ranges::sort(ranges, std::greater(), &StepRange::last);
@@ -166,7 +198,7 @@ Retention store_retention(const pb::ClusterConfig& config, const Version& commit
   for (const pb::Hold& hold : wanted(config)) {
     Retention::OfRun& run = retention.runs[hold.run()];
     const StepRange range = range_of(hold);
-    if (hold.reason() == pb::Hold::PIN && is_brief(hold) && range.first == range.last && range.contains(range.first)) {
+    if (is_requested(hold) && is_brief(hold) && range.first == range.last && range.contains(range.first)) {
       run.visited.insert(range.first);
     } else {
       run.held.push_back(range);
@@ -179,7 +211,8 @@ std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Ste
   std::vector<AskedPin> pins;
   for (const pb::Hold& hold : config.retention().holds()) {
     if (!is_pin_on(hold, run, step, owner)) continue;
-    const bool is_ending = hold.expires_ms() <= config.retention().clock_ms() + longest_stay_after_release_ms(hold);
+    const bool is_ending =
+        hold.expires_ms() <= config.retention().clock_ms() + longest_stay_after_release_ms(config.retention());
     pins.push_back({run, hold.through(), hold.asked_ms(), hold.follows_default(), is_ending});
   }
   if (const pb::Run* replay = find_run(config, run)) {

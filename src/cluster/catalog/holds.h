@@ -26,7 +26,7 @@ enum class Rank {
   recovery,  // The steps from which a run goes on, and those from which lost ones are recomputed.
   kept,      // The operator's k-th steps.
   pinned,    // Researchers' pins.
-  served,    // Steps that stay only because a client may just have been told of them.
+  served,    // The other leases. Only these can be evicted.
 };
 Rank rank_of(const pb::Hold& hold);
 
@@ -34,10 +34,18 @@ pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t co
 pb::Hold hold_on_steps(pb::Hold::Reason reason, RunId run, const StepRange& range, uint32_t copies);
 StepRange range_of(const pb::Hold& hold);
 
-// A pin that a client asked for, as opposed to the brief ones that the pool makes for itself.
-inline bool is_clients_pin(const pb::Hold& hold) { return hold.reason() == pb::Hold::PIN && !hold.owner().empty(); }
-// The pin that this owner has on the step, or null. The pool's own brief pins have an empty owner. A token has a pin of
-// its own through each run that shares the step, and this is the one that lasts longest.
+// A lease lets readers ask for its steps until it expires (retention/leases.h).
+inline bool is_lease(const pb::Hold& hold) { return hold.reason() == pb::Hold::LEASE; }
+// Whether it is a pin, or the lease of a visitor or of `latest`.
+inline bool is_requested(const pb::Hold& hold) { return is_lease(hold) && hold.cause() == pb::Hold::ASKED; }
+inline bool is_clients_pin(const pb::Hold& hold) { return is_requested(hold) && !hold.owner().empty(); }
+// STORED for all but the leases that can be evicted.
+pb::Hold::State state_of(const pb::Hold& hold);
+inline bool is_evicted(const pb::Hold& hold) { return state_of(hold) == pb::Hold::EVICTED; }
+// A lease on steps that another hold lets go.
+pb::Hold lease_left_on(RunId run, const StepRange& range, uint32_t copies, uint64_t expires_ms);
+// The pin that this owner has on the step, or null. With an empty owner, it is the visitors' lease. A token has a pin
+// of its own through each run that shares the step, and this is the one that lasts longest.
 const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
 // Whether a request through the run `asked` means a pin that was taken through the run `taken` (pb::Hold::through).
 // When a run is deleted, its pins pass to the runs that share the step.
@@ -54,8 +62,12 @@ bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.
 bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
 bool covers(const Wanted& holds, Step step);
-// Whether a client may have been promised the step, so that it must be recomputed if it is not stored.
-bool is_owed(const pb::Retention& retention, RunId run, Step step);
+// Whether a lease covers the step, so that it must be recomputed for a reader if it is not held.
+bool is_leased(const pb::Retention& retention, RunId run, Step step);
+// Whether the step was evicted, and is being restored for a reader.
+bool is_returning(const pb::Retention& retention, RunId run, Step step);
+// The evicted steps whose commits must stay, so that they can be restored.
+std::vector<StepRange> evicted_steps(const pb::Retention& retention, RunId run);
 
 // Whether the run still waits for its first step to be copied from another run.
 bool is_being_branched(const pb::ClusterConfig& config, RunId run);
@@ -71,7 +83,7 @@ bool is_kept_again(const pb::Retention& retention, RunId run, Step step);
 
 // The steps before `end` that the hold covers.
 inline std::vector<Step> steps_of(const pb::Hold& hold, Step end) { return steps_of(range_of(hold), end); }
-// One run's steps before `end` that are held for one of these reasons.
+// One run's steps before `end` that are held for one of these reasons. Of the leases, only requested ones count.
 std::set<Step> steps_held_for(const Wanted& holds, std::initializer_list<pb::Hold::Reason> reasons, Step end);
 inline std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
                                      std::initializer_list<pb::Hold::Reason> reasons, Step end) {
@@ -111,7 +123,9 @@ struct AskedPin {
 std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner);
 // A token has one pin on a step of a run, however many of its programs have asked. One of them can give the pin's place
 // back without harm to the others only if so little time is left that the step may stay for all of it without a pin.
-inline uint64_t longest_stay_after_release_ms(const pb::Hold& pin) { return 2 * uint64_t{pin.notice_ms()}; }
+inline uint64_t longest_stay_after_release_ms(const pb::Retention& retention) {
+  return 2 * uint64_t{retention.lease_ms()};
+}
 // Whether a command to unpin would end a pin that is newer than the one that its sender meant.
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command);
 

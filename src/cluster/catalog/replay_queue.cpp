@@ -71,7 +71,7 @@ std::vector<const pb::Run*> queue_of_replays(const pb::ClusterConfig& config, co
 }  // namespace
 
 ReplayPurpose purpose_of(const pb::Run& replay) {
-  if (is_restoring(replay)) return ReplayPurpose::lost_step;
+  if (is_restoring(replay) && !is_for_readers(replay)) return ReplayPurpose::lost_step;
   return is_for_recheck(replay) ? ReplayPurpose::recheck : ReplayPurpose::request;
 }
 

@@ -8,7 +8,7 @@ namespace driftwell {
 // Each purpose has places of its own, so that none can keep another waiting.
 enum class ReplayPurpose {
   lost_step,
-  request,  // Of a client, a series, a query for an owed step, or a scheduled snapshot.
+  request,  // Of a client, a series, a query for an evicted step, or a scheduled snapshot.
   recheck,
 };
 ReplayPurpose purpose_of(const pb::Run& replay);

@@ -41,7 +41,7 @@ void erase_awaited_pins(pb::Replay& replay, const std::function<bool(const pb::R
 bool is_asked_for(const pb::Run& run) {
   const pb::Replay& replay = run.replay();
   if (is_for_recheck(run)) return true;
-  return replay.owed_to().empty() &&
+  return !is_for_readers(run) &&
          std::ranges::any_of(replay.awaited_pins(), [](const auto& pin) { return !pin.owner().empty(); });
 }
 
@@ -189,7 +189,7 @@ std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config
   if (lost.empty()) return wanted;
   for (const pb::Hold& hold : config.retention().holds()) {
     const std::pair step(hold.run(), Step{hold.first()});
-    const bool is_a_wish = hold.reason() == pb::Hold::PIN || hold.reason() == pb::Hold::BRANCH;
+    const bool is_a_wish = is_requested(hold) || hold.reason() == pb::Hold::BRANCH;
     if (is_a_wish && lost.contains(step)) wanted.insert(step);
   }
   for (const pb::Run& run : config.runs()) {

@@ -3,9 +3,9 @@
 // number.
 //
 // A client's replay is for one step that is no longer held. Its last step has the number and the particles of that
-// step, and clients read it there. A restoring replay is for held steps that are lost. No client reads from it: each of
-// its steps is stored again in the run that lost it as soon as it has been reached. It ends with the last of them.
-// The replay of a recheck (repair/recheck.h) is only compared with the run.
+// step, and clients read it there. A restoring replay is for steps that are lost or evicted. No client reads from it:
+// each of its steps is stored again in the run that lost it as soon as it has been reached. It ends with the last of
+// them. The replay of a recheck (repair/recheck.h) is only compared with the run.
 #pragma once
 
 #include <functional>
@@ -16,6 +16,8 @@
 namespace driftwell {
 
 inline bool is_restoring(const pb::Run& run) { return run.replay().restores() != 0; }
+// Whether it only brings back evicted steps.
+inline bool is_for_readers(const pb::Run& run) { return !run.replay().reader().empty(); }
 inline bool is_for_recheck(const pb::Run& run) { return run.replay().rechecks() != 0; }
 // A replay computes with two copies, but a step that clients rely on gets as many as the replayed run asks for.
 uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder);

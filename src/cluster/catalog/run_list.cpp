@@ -32,7 +32,7 @@ std::string describe_deletion(const pb::ClusterConfig& config, const Histories& 
     if (!source->hidden()) continue;
     const Step end = history_of(histories, source->id()).end();
     kept += count_held(config, source->id(), Hold::KEPT, shared[source->id()], end);
-    pinned += count_held(config, source->id(), Hold::PIN, shared[source->id()], end);
+    pinned += count_held(config, source->id(), Hold::LEASE, shared[source->id()], end);
   }
   const History& history = history_of(histories, run.id());
   std::string text =

@@ -112,7 +112,7 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   uint64_t particles = active_particles;
   for (const auto& [run, share, only_goes_on] : claims) {
     const uint64_t with_it = particles + particles_of(config, histories, *run);
-    choice.has_replay |= run->has_replay() && lack_of_memory(with_it - particles).empty();
+    choice.has_replay |= run->has_replay() && !is_for_readers(*run) && lack_of_memory(with_it - particles).empty();
     if (const std::string lack = lack_of_memory(with_it); !lack.empty()) {
       choice.crowded_out[run->id()] =
           particles == 0 ? lack : "with the other runs, " + lack + ". Pause a run, or add servers";

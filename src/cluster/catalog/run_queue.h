@@ -23,7 +23,7 @@ struct SideChoice {
   std::map<RunId, double> shares;            // Of the side runs that should advance now.
   std::map<RunId, std::string> crowded_out;  // Those that should too, with what they lack.
   bool lacks_memory = false;
-  bool has_replay = false;          // One that fits in the memory by itself has work,
+  bool has_replay = false;          // One that a run may wait for has work, and fits in the memory by itself,
   bool crowds_out_replays = false;  // but none fits beside the runs.
 };
 // `lack_of_memory` says why so many particles do not fit, or nothing. The `blocked` have found no step to start from.

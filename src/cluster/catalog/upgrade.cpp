@@ -48,7 +48,7 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
     (*retention.add_holds() = hold_on_step(pb::Hold::CHECKPOINT, run.id(), step, kCheckpointCopies)).set_complete(true);
   }
   for (const auto& pin : config.legacy_pins()) {
-    pb::Hold& hold = *retention.add_holds() = hold_on_step(pb::Hold::PIN, run.id(), {pin.first}, copies_of(run));
+    pb::Hold& hold = *retention.add_holds() = hold_on_step(pb::Hold::LEASE, run.id(), {pin.first}, copies_of(run));
     hold.set_expires_ms(uint64_t{1000} * pin.second);
   }
   config.clear_legacy_checkpoint();
@@ -71,12 +71,10 @@ pb::Slots slots_with(const pb::Run& run, const std::vector<pb::Hold>& holds) {
     } else if (hold.reason() == pb::Hold::RECENT) {
       slots.set_oldest_recent(hold.first());
       if (hold.has_last()) slots.set_newest_recent(hold.last());
-      slots.set_recent_lack_notice(hold.notice_ms() == 0);
     } else if (hold.reason() == pb::Hold::RECOVERY) {
       slots.set_recovering_from(hold.first());
     } else {
       kept.push_back(range_of(hold));
-      if (hold.notice_ms() == 0) slots.set_kept_lack_notice(true);
       if (hold.legacy_reviewed_end() <= slots.reviewed_end()) continue;
       slots.set_reviewed_end(hold.legacy_reviewed_end());
       *slots.mutable_allowance() = hold.legacy_allowance();
@@ -92,9 +90,9 @@ pb::Slots slots_with(const pb::Run& run, const std::vector<pb::Hold>& holds) {
 
 // Up to 0.5, the holds that are now computed were in the list.
 void upgrade_to_slots(pb::ClusterConfig& config) {
-  if (config.runs().empty() || config.retention().has_notice_ms()) return;
+  if (config.runs().empty() || config.retention().has_lease_ms()) return;
   pb::Retention& retention = *config.mutable_retention();
-  retention.set_notice_ms(0);
+  retention.set_lease_ms(0);
   std::map<RunId, std::vector<pb::Hold>> of_run;
   erase_holds(retention, [&](const pb::Hold& hold) {
     if (belongs_in_slots(hold)) of_run[hold.run()].push_back(hold);
@@ -133,15 +131,35 @@ void drop_reserved_fields(google::protobuf::Message& message) {
   }
 }
 
+// Up to 0.7, leases had three reasons, and the evicted ones had a list of their own.
+void upgrade_to_leases(pb::Retention& retention) {
+  for (pb::Hold& hold : *retention.mutable_holds()) {
+    drop_reserved_fields(hold);
+    const bool is_shown = hold.reason() == pb::Hold::RECENT && hold.has_expires_ms();
+    if (!is_shown && hold.reason() != pb::Hold::LEGACY_UNPINNED) continue;
+    hold.set_reason(pb::Hold::LEASE);
+    hold.set_cause(is_shown ? pb::Hold::SHOWN : pb::Hold::LEFT);
+  }
+  for (const pb::Hold& owed : std::exchange(*retention.mutable_legacy_owed(), {})) {
+    pb::Hold& lease = *retention.add_holds() = lease_left_on(owed.run(), range_of(owed), 0, owed.expires_ms());
+    lease.set_state(pb::Hold::EVICTED);
+    lease.set_may_lack_commits(true);
+  }
+  for (pb::Slots& slots : *retention.mutable_slots()) drop_reserved_fields(slots);
+}
+
 }  // namespace
 
 pb::ClusterConfig upgrade_config(pb::ClusterConfig config, Step legacy_floor) {
   upgrade_to_holds(config, legacy_floor);
+  if (config.has_retention()) upgrade_to_leases(*config.mutable_retention());
   upgrade_to_slots(config);
   drop_reserved_fields(config);
-  // Release 0.5 ran etcd, and only it would withdraw this alert.
+  // Only the releases that raised these alerts would withdraw them.
   auto& alerts = *config.mutable_alerts();
-  if (const auto old = std::ranges::find(alerts, "etcd", &pb::Alert::key); old != alerts.end()) alerts.erase(old);
+  for (const char* key : {"etcd", "room lent"}) {
+    if (const auto old = std::ranges::find(alerts, key, &pb::Alert::key); old != alerts.end()) alerts.erase(old);
+  }
   if (config.has_succession()) config.mutable_succession()->DiscardUnknownFields();
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;

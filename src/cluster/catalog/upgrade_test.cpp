@@ -9,7 +9,7 @@ namespace {
 pb::ClusterConfig with_replay(const std::string& replay) {
   pb::ClusterConfig config;
   EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
-      "retention { notice_ms: 0 } runs { share: 1 replay {" + replay + "} }", &config));
+      "retention { lease_ms: 0 } runs { share: 1 replay {" + replay + "} }", &config));
   return config;
 }
 

@@ -78,8 +78,11 @@ struct PoolView {
   PoolView for_step(Step step) const { return for_run(run_with_step(*config, run(), step).id()); }
 
   bool is_held(Step step) const { return driftwell::is_held(*config, selected, step); }
-  // For how long after `now` a committed step is sure to stay held, whatever the leader has decided meanwhile. Only the
-  // deletion of its run ends that sooner. Pin a step before promising a client more than this.
+  // By this server's clock.
+  Instant expiry_of(const pb::Hold& hold) const;
+  // For how long after `now` a held step is sure to stay held or leased, whatever the leader has decided meanwhile.
+  // Only the deletion of its run ends that sooner. Lease a step before promising a client more than this. A recent step
+  // that is about to be evicted gets no time, since a query needs it on disk.
   Duration available_for(Step step, Instant now) const;
 };
 

@@ -21,38 +21,38 @@ pb::Slots usual_slots(const pb::Run& run) {
   return slots;
 }
 
-void add_holds_in_slots(const pb::Run& run, const pb::Slots& slots, uint32_t notice_ms, std::vector<Hold>& holds) {
-  const auto add = [&](Hold::Reason reason, StepRange range, uint32_t copies, bool has_notice) {
+void add_holds_in_slots(const pb::Run& run, const pb::Slots& slots, std::vector<Hold>& holds) {
+  const auto add = [&](Hold::Reason reason, StepRange range, uint32_t copies) {
     if (slots.has_end() && slots.end() <= range.first.value) return false;
     if (slots.has_end()) range.last = std::min(range.last, Step{slots.end() - 1});
-    holds.emplace_back(hold_on_steps(reason, run.id(), range, copies)).set_notice_ms(has_notice ? notice_ms : 0);
+    holds.push_back(hold_on_steps(reason, run.id(), range, copies));
     return true;
   };
   const Step first{run.first_step()};
-  if (!slots.lacks_first_step() && add(Hold::INITIAL, {first, first}, copies_of_first_step(run), true)) {
+  if (!slots.lacks_first_step() && add(Hold::INITIAL, {first, first}, copies_of_first_step(run))) {
     holds.back().set_complete(!slots.first_step_awaits_copies());
   }
 
   StepRange recent{slots.has_oldest_recent() ? Step{slots.oldest_recent()} : first};
   if (slots.has_newest_recent()) recent.last = {slots.newest_recent()};
-  add(Hold::RECENT, recent, 0, !slots.recent_lack_notice());
-  if (slots.has_recovering_from()) add(Hold::RECOVERY, {Step{slots.recovering_from()}}, 0, false);
+  add(Hold::RECENT, recent, 0);
+  if (slots.has_recovering_from()) add(Hold::RECOVERY, {Step{slots.recovering_from()}}, 0);
 
   for (const StepRange& range : kept_ranges(run, slots)) {
-    if (add(Hold::KEPT, range, copies_of(run), !slots.kept_lack_notice())) holds.back().set_stride(range.stride);
+    if (add(Hold::KEPT, range, copies_of(run))) holds.back().set_stride(range.stride);
   }
 }
 
 void add_holds_in_slots(const pb::Retention& retention, const pb::Run& run, std::vector<Hold>& holds) {
   const pb::Slots* slots = find_slots(retention, run.id());
-  if (slots) return add_holds_in_slots(run, *slots, retention.notice_ms(), holds);
-  add_holds_in_slots(run, usual_slots(run), retention.notice_ms(), holds);
+  if (slots) return add_holds_in_slots(run, *slots, holds);
+  add_holds_in_slots(run, usual_slots(run), holds);
 }
 
-Wanted::Holds listed_holds(const pb::Retention& retention, RunId run) {
+Wanted::Holds listed_holds(const pb::Retention& retention, std::optional<RunId> run) {
   Wanted::Holds holds;
   for (const Hold& hold : retention.holds()) {
-    if (hold.run() == run) holds.emplace_back(hold);
+    if ((!run || hold.run() == run) && !is_evicted(hold)) holds.emplace_back(hold);
   }
   return holds;
 }
@@ -71,7 +71,7 @@ Wanted wanted(const pb::ClusterConfig& config) {
   std::vector<Hold> computed;
   computed.reserve(kUsualHoldsOfARun * config.runs_size());
   for (const pb::Run& run : config.runs()) add_holds_in_slots(retention, run, computed);
-  return {std::move(computed), Wanted::Holds(retention.holds().begin(), retention.holds().end())};
+  return {std::move(computed), listed_holds(retention, std::nullopt)};
 }
 
 Wanted wanted(const pb::ClusterConfig& config, RunId id) {
@@ -91,8 +91,8 @@ std::vector<Hold> holds_in_slots(const pb::Retention& retention, const pb::Run& 
 }
 
 bool belongs_in_slots(const Hold& hold) {
-  if (hold.reason() == Hold::RECENT) return !hold.has_expires_ms();
-  return hold.reason() == Hold::INITIAL || hold.reason() == Hold::RECOVERY || hold.reason() == Hold::KEPT;
+  return hold.reason() == Hold::INITIAL || hold.reason() == Hold::RECENT || hold.reason() == Hold::RECOVERY ||
+         hold.reason() == Hold::KEPT;
 }
 
 const pb::Slots* find_slots(const pb::Retention& retention, RunId run) {
@@ -112,15 +112,14 @@ pb::Slots& slots_of(pb::Retention& retention, const pb::Run& run) {
 
 void open_slots(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles) {
   pb::Retention& retention = *config.mutable_retention();
-  retention.set_notice_ms(retention.notice_ms());
+  retention.set_lease_ms(retention.lease_ms());
   pb::Slots& slots = slots_of(retention, run);
   slots.Clear();
   slots.set_run(run.id());
   slots.set_particles(particles);
   slots.set_first_step_awaits_copies(true);
   slots.set_oldest_recent(run.first_step());
-  slots.set_recent_lack_notice(true);
-  slots.set_kept_lack_notice(true);
+  slots.set_lacks_recent_steps(true);
 }
 
 void wake_run(pb::ClusterConfig& config, pb::Run& run) {
@@ -132,6 +131,7 @@ bool says_nothing(const pb::Slots& slots, const pb::Run& run) {
   const pb::Slots usual = usual_slots(run);
   pb::Slots rest = slots;
   rest.clear_particles();
+  rest.clear_claim();
   rest.clear_allowance();
   rest.clear_dropped_at_end();
   rest.set_reviewed_end(usual.reviewed_end());

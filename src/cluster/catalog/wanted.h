@@ -3,7 +3,7 @@
 //
 // - A run has fixed slots for its first step, its recent steps and its kept steps. They follow from its signed
 //   settings, and from the few numbers in its pb::Slots. A run that has finished usually has none.
-// - All else is a lease or a single step, such as a pin or a checkpoint, and is listed.
+// - All else is a lease or a single step, such as a checkpoint, and is listed. An evicted lease is not wanted.
 #pragma once
 
 #include <functional>

@@ -325,7 +325,7 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       mark_unvouched(*replicator.amend().mutable_retention(), command.unvouched());
       return accept();
     case pb::Command::kReplay:
-      if (const std::optional<pb::Reply> reply = wait_for_owed_step(retention, inputs, command)) {
+      if (const std::optional<pb::Reply> reply = wait_for_evicted_step(retention, inputs, command)) {
         replicator.set_retention(std::move(retention));
         return *reply;
       }
@@ -418,9 +418,12 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
                                 command.set_last_step(), begun.value));
     }
   }
-  if (command.has_set_last_step()) {
-    const std::string why = admit_longer_run(lead_.epoch()->storage->inputs(), *found, command.set_last_step());
+  if (!recovers && (command.has_set_last_step() || command.set_state() != pb::Run::STOPPED)) {
+    pb::Retention retention = lead_.config().retention();
+    const auto last_step = command.has_set_last_step() ? std::optional(command.set_last_step()) : std::nullopt;
+    const std::string why = admit_resumed_run(retention, lead_.epoch()->storage->inputs(), *found, last_step);
     if (!why.empty()) return refuse(why);
+    replicator.set_retention(std::move(retention));
   }
   pb::Run& run = *find_run(replicator.amend(), id);
   if (command.has_set_last_step()) {

@@ -272,8 +272,7 @@ void RunDriver::drive(bool is_wanted) {
   const StepCoordinator::Work work = coordinator->take_work();
   parts_.usage.charge(lead_.config(), run().submitter(), work.core_s, work.elapsed_s);
   coordinator->throttle(parts_.usage.is_over_limit(run().submitter()));
-  coordinator->wait_for_room(parts_.disks.outlook().full ||
-                             (!run().has_replay() && lead_.epoch()->storage->must_runs_make_way()));
+  coordinator->wait_for_room(parts_.disks.outlook().full);
   coordinator->proceed();
   // The step at which a run has failed will never be committed.
   const LogReplicator& replicator = lead_.replicator();

@@ -209,7 +209,7 @@ std::map<RunId, pb::Slots> plausible_slots(const Config& config, Signatures& sig
 std::vector<const pb::Hold*> plausible_holds(const Config& config) {
   std::map<RunId, int> ranges;
   const auto is_plausible = [&](const pb::Hold& hold) {
-    return range_of(hold).last == Step{hold.first()} || ++ranges[hold.run()] <= kMaxRangesOfARun;
+    return range_of(hold).last == Step{hold.first()} || is_evicted(hold) || ++ranges[hold.run()] <= kMaxRangesOfARun;
   };
   std::vector<const pb::Hold*> holds;
   for (const pb::Hold& hold : config.retention().holds()) {
@@ -228,12 +228,10 @@ void set_times_right(Config& config, uint64_t now_ms) {
   const auto past = [&](uint64_t time_ms) {
     return time_ms > now_ms + milliseconds_in(kLongestWaitForCopies) ? now_ms : time_ms;
   };
-  for (auto* holds : {retention.mutable_holds(), retention.mutable_owed()}) {
-    for (pb::Hold& hold : *holds) {
-      if (hold.has_expires_ms()) hold.set_expires_ms(hold.expires_ms() - std::min(hold.expires_ms(), setback_ms));
-      hold.set_asked_ms(past(hold.asked_ms()));
-      hold.set_copies_seen_ms(past(hold.copies_seen_ms()));
-    }
+  for (pb::Hold& hold : *retention.mutable_holds()) {
+    if (hold.has_expires_ms()) hold.set_expires_ms(hold.expires_ms() - std::min(hold.expires_ms(), setback_ms));
+    hold.set_asked_ms(past(hold.asked_ms()));
+    hold.set_copies_seen_ms(past(hold.copies_seen_ms()));
   }
   if (retention.losses().has_since_ms()) retention.mutable_losses()->set_since_ms(past(retention.losses().since_ms()));
   for (pb::Slots& slots : *retention.mutable_slots()) {
@@ -252,16 +250,12 @@ void set_times_right(Config& config, uint64_t now_ms) {
 void copy_retention(const Config& old_config, Signatures& signatures, pb::Retention& retention) {
   const pb::Retention& old = old_config.retention();
   for (auto& entry : plausible_slots(old_config, signatures)) *retention.add_slots() = std::move(entry.second);
-  retention.set_notice_ms(old.notice_ms());
+  for (pb::Slots& slots : *retention.mutable_slots()) slots.clear_claim();  // The next review makes the true ones.
+  retention.set_lease_ms(old.lease_ms());
   retention.set_clock_ms(old.clock_ms());
   retention.set_lacks_recent_steps(old.lacks_recent_steps());
   *retention.mutable_shortfall() = old.shortfall();
   if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
-  for (const pb::Hold& owed : old.owed()) {
-    constexpr std::chrono::milliseconds kLongestOwed = kLongestPin + std::chrono::minutes(1);  // As after a release.
-    if (owed.ByteSizeLong() > kMaxHoldBytes || std::cmp_greater(retention.owed_size(), kMaxOwedSteps)) continue;
-    (*retention.add_owed() = owed).set_expires_ms(std::min(owed.expires_ms(), old.clock_ms() + kLongestOwed.count()));
-  }
   uint64_t kept_again = 0;
   for (const pb::Retention::KeptAgain& of_run : old.kept_again()) {
     if ((kept_again += 1 + of_run.steps_size()) > kMaxKeptSteps) break;
@@ -298,11 +292,10 @@ void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatur
   if (signatures.has_unsigned_past()) return;
   const std::set<std::string> owners = possible_owners_of_pins(config, signatures);
   for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (hold.reason() != pb::Hold::PIN && hold.reason() != pb::Hold::UNPINNED) continue;
+    if (!is_lease(hold)) continue;
     Duration longest = kLongestPin + kLongestWaitForCopies;
     if (!owners.contains(hold.owner())) {
-      hold.set_reason(pb::Hold::UNPINNED);
-      hold.clear_owner();
+      hold = lease_left_on(hold.run(), range_of(hold), hold.copies(), hold.expires_ms());
       longest = inputs.timing.retention;
     }
     hold.set_expires_ms(std::min(hold.expires_ms(), expiry_after(longest, inputs)));

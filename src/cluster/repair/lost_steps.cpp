@@ -17,7 +17,7 @@ using Hold = pb::Hold;
 constexpr std::array<std::pair<Hold::Reason, const char*>, 7> kKindsOfStep{{{Hold::KEPT, "Kept step"},
                                                                             {Hold::INITIAL, "First step"},
                                                                             {Hold::RECENT, "Last step"},
-                                                                            {Hold::PIN, "Pinned step"},
+                                                                            {Hold::LEASE, "Pinned step"},
                                                                             {Hold::CHECKPOINT, "Checkpoint step"},
                                                                             {Hold::TRUSTED, "Trusted step"},
                                                                             {Hold::BRANCH, "Step"}}};
@@ -34,7 +34,8 @@ struct RunLoss {
 bool is_wanted_by_a_client(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
   if (is_deleted(run) && !is_in_use(config, run, step)) return false;
   return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
-    const bool is_on_it = hold.reason() == Hold::PIN && hold.run() == run.id() && hold.first() == step.value;
+    const bool is_on_it =
+        is_requested(hold) && is_readable(hold) && hold.run() == run.id() && hold.first() == step.value;
     return is_on_it && (is_clients_pin(hold) || !hold.charged_to().empty());
   });
 }

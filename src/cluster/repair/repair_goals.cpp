@@ -22,8 +22,8 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
   const Wanted holds = driftwell::wanted(config);
   std::map<RunId, Step> oldest_recent;
   for (const Hold& hold : holds) {
-    if (hold.reason() == Hold::RECENT && !oldest_recent.emplace(hold.run(), Step{hold.first()}).second)
-      oldest_recent[hold.run()] = oldest_recent_step(config, hold.run());
+    if (hold.reason() == Hold::RECENT) oldest_recent[hold.run()] = {hold.first()};
+    if (hold.cause() == Hold::SHOWN) oldest_recent[hold.run()] = oldest_recent_step(config, hold.run());
   }
   const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
     const pb::Commit* commit = history_of(inputs.histories, run.id()).find(step);
@@ -51,27 +51,27 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 
-  // A brief pin is charged to a token when a visitor stays on its step. Others would expire before they are copied.
+  // A lease is charged to a token when a visitor stays on its step. Others would expire before they are copied.
   uint64_t visited = 0;
   std::map<std::string, uint64_t> visited_by;
   const auto is_visited = [&](const Hold& hold) {
     return !hold.charged_to().empty() &&
-           ++visited_by[hold.charged_to()] <= kMaxVisitedStepsToRepair / kBriefPinsPerTokensShare &&
+           ++visited_by[hold.charged_to()] <= kMaxVisitedStepsToRepair / kVisitsPerTokensShare &&
            ++visited <= kMaxVisitedStepsToRepair;
   };
   for (const Hold& hold : holds) {
     const pb::Run* run = find_run(config, hold.run());
-    if (!run) continue;
+    if (!run || state_of(hold) == Hold::RETURNING) continue;
     const History& history = history_of(inputs.histories, run->id());
     if (hold.reason() == Hold::RECENT) {
       const bool is_stepping = is_side_run(*run) ? inputs.of(*run).start.has_value() : epoch.is_stepping;
       const bool at_rest = run->has_suspended_at() || !is_stepping;
-      if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
+      if (at_rest) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
     } else if (is_brief(hold) && !epoch.is_anyone_leaving && !is_visited(hold)) {
       if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);
     } else if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) {
       // An older checkpoint that a revocation holds. It may have been gone before, so it stands in nobody's way.
-      want(*run, {hold.first()}, hold_on_step(Hold::UNPINNED, run->id(), {}, 0), copies_of(*run));
+      want(*run, {hold.first()}, lease_left_on(run->id(), {}, 0, 0), copies_of(*run));
     } else if (hold.copies() > 0) {
       const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
@@ -83,6 +83,9 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
     for (const uint64_t number : replay.replay().lost_steps()) {
       const Step step{number};
       want(*holder, step, hold_on_step(Hold::RESTORING, holder->id(), step, 0), copies_of(*holder));
+      const auto restored = wanted.find({holder->id(), step});
+      // No copy of an evicted step is missing.
+      if (restored != wanted.end() && is_for_readers(replay)) restored->second.rank = Rank::served;
       const auto result = wanted.find({replay.id(), step_in_replay(replay, step)});
       const bool is_checked = has_recomputed(config, inputs.histories, replay, step);
       if (is_checked && result != wanted.end()) result->second.branches.push_back({holder->id(), step});

@@ -72,13 +72,10 @@ bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step) {
   return !is_deleted(*run) || (ends.contains(id) && step <= ends.at(id)) || is_held(config, id, step);
 }
 
-void keep_no_copy_of_start(pb::ClusterConfig& config, const pb::Run& replay) {
+void make_replay_for_reader(pb::ClusterConfig& config, pb::Run& replay, const std::string& reader) {
+  if (reader.empty()) return;
+  replay.mutable_replay()->set_reader(reader);
   slots_of(*config.mutable_retention(), replay).set_lacks_first_step(true);
-}
-
-void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
-  replay.mutable_replay()->set_owed_to(owed_to);
-  keep_no_copy_of_start(config, replay);
 }
 
 pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route) {
@@ -87,7 +84,7 @@ pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& in
 
 bool may_begin_restoring(const pb::ClusterConfig& config, int most) {
   const auto is_under_way = [](const pb::Run& run) {
-    return is_restoring(run) && run.replay().stage() != Replay::FAILED;
+    return is_restoring(run) && !is_for_readers(run) && run.replay().stage() != Replay::FAILED;
   };
   return std::ranges::count_if(config.runs(), is_under_way) < most &&
          std::ranges::count_if(config.runs(), is_restoring) < kMaxReplays;
@@ -106,6 +103,7 @@ void add_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
   Replay& replay = *run.mutable_replay();
   const Step number = step_in_replay(run, step);
   replay.add_lost_steps(step.value);
+  if (is_held(config, replay.restores(), step)) replay.clear_reader();
   std::ranges::sort(*replay.mutable_lost_steps(), {}, [&](uint64_t lost) { return step_in_replay(run, {lost}); });
   *config.mutable_retention()->add_holds() = hold_on_step(Hold::RESTORING, id, number, copies_of(run));
   run.set_last_step(std::max(run.last_step(), number.value));

@@ -15,7 +15,7 @@ using Amend = std::function<pb::ClusterConfig&()>;
 // Begins a replay, to which the caller gives its purpose.
 pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route);
 
-// Whether fewer than `most` restoring replays are under way, and those that have failed leave room for another.
+// Whether fewer than `most` replays of lost steps are under way, and those that have failed leave room for another.
 bool may_begin_restoring(const pb::ClusterConfig& config, int most);
 // Begins a replay whose steps will be stored again in the run `holder`.
 pb::Run& begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route,
@@ -33,9 +33,8 @@ void end_replay(pb::ClusterConfig& config, pb::Run& replay);
 // A deleted run's step is of use only to the branches that share it, that are being copied from it, or that part from
 // the run there and list its snapshot.
 bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step);
-// The replay of an owed step must fit in the least room that `submit` leaves. If it loses its newest step, it begins
-// again.
-void keep_no_copy_of_start(pb::ClusterConfig& config, const pb::Run& replay);
-void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to);
+// A replay for readers must fit in the room that a run claims for it. So it keeps no copy of its start, and begins
+// again if it loses its newest step. With an empty name, this does nothing.
+void make_replay_for_reader(pb::ClusterConfig& config, pb::Run& replay, const std::string& reader);
 
 }  // namespace driftwell

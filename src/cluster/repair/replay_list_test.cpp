@@ -96,7 +96,7 @@ class ReplayListTest : public testing::Test {
     pin.set_seconds(35);
     pin.set_charged_to("ada");
     pin.set_owner(to_pin_for);
-    pin.set_may_be_owed(true);
+    pin.set_may_be_evicted(true);
     return request_replay(config, inputs(), command);
   }
 
@@ -277,7 +277,7 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRo
   disks.full_for = std::chrono::seconds(6);
   pass_seconds(1);
   EXPECT_EQ(find_replay(config, kSecond, owed), nullptr);
-  EXPECT_TRUE(is_owed(config.retention(), kSecond, owed));
+  EXPECT_TRUE(is_leased(config.retention(), kSecond, owed));
 }
 
 TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
@@ -449,7 +449,7 @@ TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
   for (const pb::Run& run : unread.runs()) {
     if (!run.has_replay()) continue;
     pb::Hold& read = *config.mutable_retention()->add_holds();
-    (read = hold_on_step(pb::Hold::PIN, run.id(), {run.last_step()}, 0)).set_charged_to("ada");
+    (read = hold_on_step(pb::Hold::LEASE, run.id(), {run.last_step()}, 0)).set_charged_to("ada");
     read.set_expires_ms(clock_ms + 40'000);
   }
   EXPECT_EQ(ask(5, "bob").outcome(), pb::Reply::DONE) << "though the released steps are being read again";
@@ -457,7 +457,7 @@ TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
   EXPECT_EQ(ask(5, "bob").outcome(), pb::Reply::DONE);
   EXPECT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
   for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step)
-    EXPECT_TRUE(is_ready(step) || is_owed(config.retention(), kFirst, {step})) << step;
+    EXPECT_TRUE(is_ready(step) || is_leased(config.retention(), kFirst, {step})) << step;
 }
 
 TEST_F(ReplayListTest, ATokensReplaysDoNotKeepOutThoseForSnapshots) {
@@ -551,7 +551,7 @@ TEST_F(ReplayListTest, ALargePoolAsksAboutEveryKeptStepInSmallPages) {
 }
 
 TEST_F(ReplayListTest, AStepThatIsLostBeforeItsPinIsConfirmedIsRestored) {
-  pb::Hold& pin = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {24}, 2);
+  pb::Hold& pin = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {24}, 2);
   pin.set_owner("ada");
   pin.set_asked_ms(clock_ms);
   unreadable->insert({kFirst, {24}});
@@ -560,9 +560,9 @@ TEST_F(ReplayListTest, AStepThatIsLostBeforeItsPinIsConfirmedIsRestored) {
 }
 
 TEST_F(ReplayListTest, ALostStepIsRestoredForAVisitorButNotForItsOwnSake) {
-  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {20}, 2);
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {20}, 2);
   *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::UNPINNED, kFirst, {22}, 2);
-  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {24}, 2)).set_charged_to("ada");
+  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {24}, 2)).set_charged_to("ada");
   *unreadable = {{kFirst, {20}}, {kFirst, {22}}, {kFirst, {24}}};
   take_inventory();
   ASSERT_TRUE(is_being_restored(config, kFirst, {24}));
@@ -576,7 +576,7 @@ TEST_F(ReplayListTest, ALostStepThatAClientReadsWaitsForNoOther) {
   const auto waits = [&](const RunStep& lost) { return !is_being_restored(config, lost.first, lost.second); };
   const auto wanted = std::ranges::find_if(*unreadable, waits);
   ASSERT_NE(wanted, unreadable->end());
-  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, wanted->second, 2))
+  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, wanted->second, 2))
       .set_charged_to("ada");
   take_inventory();
   EXPECT_FALSE(waits(*wanted));
@@ -687,7 +687,7 @@ TEST_F(ReplayListTest, TheRestorationForWhichABranchWaitsGoesFirst) {
     return find_restoring_replay(config, kFirst, {step})->id();
   };
   const RunId shorter = restore(9990), awaited = restore(9900);
-  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {9990}, 2)).set_charged_to("ada");
+  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {9990}, 2)).set_charged_to("ada");
   pass_seconds(40);
   EXPECT_GT(steps[awaited], 10);
   EXPECT_EQ(steps[shorter], 0);
@@ -774,7 +774,7 @@ class ManyLostStepsTest : public ReplayListTest {
   }
 
   void read(uint64_t step) {
-    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {step}, 2)).set_charged_to("ada");
+    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {step}, 2)).set_charged_to("ada");
     config.mutable_retention()->mutable_holds()->rbegin()->set_expires_ms(clock_ms + 3'600'000);
   }
 
@@ -827,7 +827,7 @@ TEST_F(ReplayListTest, ShortReplaysCannotHoldBackALongerOne) {
     ask(5, fmt::format("client {}", second));
     pass_seconds(1);
     for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
-      if (hold.reason() == pb::Hold::PIN && hold.first() < 10) hold.set_expires_ms(clock_ms);
+      if (hold.reason() == pb::Hold::LEASE && hold.first() < 10) hold.set_expires_ms(clock_ms);
     }
   }
   EXPECT_TRUE(is_ready(9960));
@@ -892,7 +892,8 @@ TEST_F(ReplayListTest, AnOwedStepComesFromTheOtherSideOfASpoiledOneHoweverFarOff
   *slots_of(*config.mutable_retention(), *find_run(config, kSecond)).add_unsigned_schedules() =
       hold_on_step(pb::Hold::KEPT, kSecond, {150}, 2);
   spoiled = {5};
-  (*config.mutable_retention()->add_owed() = hold_on_step(pb::Hold::PIN, kSecond, {20}, 0)).set_expires_ms(UINT64_MAX);
+  (*config.mutable_retention()->add_owed() = hold_on_step(pb::Hold::LEASE, kSecond, {20}, 0))
+      .set_expires_ms(UINT64_MAX);
   ASSERT_EQ(ask_for_owed(20).outcome(), pb::Reply::DONE);
   for (int i = 0; i < 3000; ++i) {
     pass_seconds(1);

@@ -10,6 +10,7 @@
 #include "cluster/repair/repair_plan.h"
 #include "cluster/repair/replay_source.h"
 #include "cluster/repair/store_worker.h"
+#include "cluster/retention/leases.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/room.h"
 #include "store/wire.h"
@@ -35,11 +36,11 @@ std::optional<uint64_t> released_until_ms(const pb::ClusterConfig& config, const
   uint64_t until_ms = 0;
   for (const Hold& hold : config.retention().holds()) {
     if (hold.run() != run.id()) continue;
-    // A query about a client's released replay pins it briefly, and no token's limit on replays counts that pin.
-    // Names with an @ are the pool's own.
-    const bool is_for_a_query = hold.reason() == Hold::PIN && hold.owner().empty() && !hold.charged_to().empty() &&
-                                !hold.charged_to().starts_with('@') && run.replay().owed_to().empty();
-    if (hold.reason() != Hold::UNPINNED && !is_for_a_query) return std::nullopt;
+    // A query about a client's released replay leases it, and no token's limit on replays counts that. Names with an @
+    // are the pool's own.
+    const bool is_for_a_query = hold.owner().empty() && !hold.charged_to().empty() &&
+                                !hold.charged_to().starts_with('@') && !is_for_readers(run);
+    if (!is_lease(hold) || (is_requested(hold) && !is_for_a_query)) return std::nullopt;
     until_ms = std::max(until_ms, hold.expires_ms());
   }
   return until_ms;
@@ -88,7 +89,7 @@ bool has_place_for_pools_own(const pb::ClusterConfig& config) {
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || released_until_ms(config, run)) continue;
     const auto is_clients = [&](const Hold& hold) { return hold.run() == run.id() && is_clients_pin(hold); };
-    const bool is_for_others = is_restoring(run) || is_asked_for(run) || !run.replay().owed_to().empty() ||
+    const bool is_for_others = is_restoring(run) || is_asked_for(run) || is_for_readers(run) ||
                                std::ranges::any_of(config.retention().holds(), is_clients);
     ++taken;
     own += is_for_others ? 0 : 1;
@@ -97,8 +98,8 @@ bool has_place_for_pools_own(const pb::ClusterConfig& config) {
 }
 
 // A released replay is charged to nobody, so it must not keep another token's out. If all places are taken, the one
-// that would go first goes now, and its step is owed for the rest of its time.
-void make_way_for_a_replay(pb::ClusterConfig& config, const RetentionInputs& inputs) {
+// that would go first goes now, and its leases are evicted.
+void free_a_place(pb::ClusterConfig& config) {
   int in_pool = 0;
   std::optional<std::pair<uint64_t, RunId>> first;
   for (const pb::Run& run : config.runs()) {
@@ -108,10 +109,7 @@ void make_way_for_a_replay(pb::ClusterConfig& config, const RetentionInputs& inp
   }
   if (in_pool < kMaxReplays || !first) return;
   pb::Run& released = *find_run(config, first->second);
-  pb::Command::Pin debt;
-  debt.set_step(released.last_step());
-  debt.set_seconds((first->first - std::min(first->first, inputs.clock_ms)) / 1000 + 1);
-  owe_step(*config.mutable_retention(), inputs, released.replay().run(), debt);
+  evict_leases_of_replay(*config.mutable_retention(), released);
   end_replay(config, released);
 }
 
@@ -200,46 +198,82 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   return reply;
 }
 
-// Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
-// that takes only seconds to compute does not wait for a long replay.
-double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& route) {
-  constexpr double kShortS = 15;
-  const double step_s = history_of(inputs.histories, route.run->id()).typical_step_s();
-  const bool is_short = step_s * static_cast<double>(route.length()) <= kShortS;
-  return static_cast<double>(std::ranges::count_if(inputs.config.runs(), [&](const pb::Run& other) {
+// The way back of an evicted step.
+struct WayBack {
+  // A step can be stored in its run again only if every server has its commit. Any other stays in its replay.
+  bool is_restored = false;
+  std::optional<ReplayRoute> route;
+  const pb::Run* passing = nullptr;  // A restoring replay that will get there no later.
+};
+
+// The step has a visitor's lease in `retention`.
+WayBack way_back(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step step) {
+  const Hold* lease = find_pin(retention, run.id(), step, "");
+  if (!lease || lease->may_lack_commits() || !history_of(inputs.histories, run.id()).find(step))
+    return {.route = route_to(inputs, run, step, Sources::any)};
+  const LostStepRoutes routes(inputs, run, Sources::any);
+  WayBack way{.is_restored = true, .route = routes.to(step)};
+  for (const pb::Run& other : inputs.config.runs()) {
     const Replay& replay = other.replay();
-    if (replay.owed_to().empty() || replay.stage() == Replay::FAILED) return false;
-    if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= kShortS;
-    return inputs.clock_ms < replay.stage_began_ms() + milliseconds_in(kRecomputedStepStays);
-  }));
-}
-
-// Whether the step is wanted for a pin that would be granted. That ranks above visitors, and does not queue with them.
-bool is_for_a_pin(const RetentionInputs& inputs, const PoolRoom& room, RunId run, const pb::Command::Pin& pin) {
-  if (pin.owner().empty() || !check_one_more_pin(inputs.config.retention(), inputs.config, pin.owner()).empty()) {
-    return false;
+    if (!way.route || replay.restores() != run.id() || replay.run() != run.id() ||
+        replay.stage() != Replay::COMPUTING || replay.lost_steps().empty() || is_from_other_side(other))
+      continue;
+    const bool is_ahead = (replay.lost_steps(0) > replay.from_step()) == (step.value > replay.from_step());
+    const uint64_t steps = is_ahead ? steps_to_reach(other, inputs.histories, step) : 0;
+    if (steps > 0 && steps <= way.route->length() && std::cmp_less(replay.lost_steps_size(), routes.most_steps()))
+      way.passing = &other;
   }
-  const auto is_under_way = [](const pb::Run& other) {
-    return !other.replay().owed_to().empty() && other.replay().stage() == Replay::COMPUTING;
-  };
-  const auto replays = static_cast<double>(std::ranges::count_if(inputs.config.runs(), is_under_way));
-  return room.taken_by_pins() + (replays + 1) * room.step_bytes(run) <= room.for_pins(run);
+  return way;
 }
 
-// The sender repeats this for as long as its client waits, and each time the step stays owed for longer.
-pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run,
-                              const pb::Command& command) {
-  if (const auto reply = wait_for_owed_step(*config.mutable_retention(), inputs, command)) return *reply;
+// Independent stretches are restored at the same time, as far as the disks have spare room. Without that, they take
+// turns in the room that the run has claimed. But a step that takes only seconds does not wait for a long replay.
+bool must_wait_for_others(const RetentionInputs& inputs, const PoolRoom& room, const ReplayRoute& route,
+                          const pb::Command::Pin& request) {
+  constexpr double kShortS = 15;
+  const RunId run = route.run->id();
+  const bool is_short =
+      history_of(inputs.histories, run).typical_step_s() * static_cast<double>(route.length()) <= kShortS;
+  int under_way = 0;
+  int ahead = 0;
+  for (const pb::Run& other : inputs.config.runs()) {
+    const Replay::Stage stage = other.replay().stage();
+    if (!is_for_readers(other) || stage == Replay::FAILED || (stage == Replay::FINISHED && !is_restoring(other)))
+      continue;
+    ++under_way;
+    ahead += !is_short || seconds_left(other, inputs.histories) <= kShortS ? 1 : 0;
+  }
+  if (under_way >= kMaxReplaysForReaders ||
+      std::ranges::count_if(inputs.config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2)
+    return true;
+  // A step that is wanted for a pin ranks above visitors, if the pin would be granted.
+  const bool is_for_a_pin = !request.owner().empty() &&
+                            check_one_more_pin(inputs.config.retention(), inputs.config, request.owner()).empty() &&
+                            room.taken_by_pins() + (under_way + 1) * room.step_bytes(run) <= room.for_pins(run);
+  return ahead > 0 && (ahead + 1) * kStepsOfRoomForAReplay > room.free_slots(run) && !is_for_a_pin;
+}
+
+// The sender repeats this for as long as its client waits, and each time the lease gets longer.
+pb::Reply bring_back_evicted_step(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run,
+                                  const pb::Command& command) {
+  if (const auto reply = wait_for_evicted_step(*config.mutable_retention(), inputs, command)) return *reply;
   const pb::Command::ReplayStep& request = command.replay();
   const Step step{request.pin().step()};
+  const std::string reader = request.pin().charged_to().empty() ? "@pool" : request.pin().charged_to();
+  const WayBack way = way_back(config.retention(), inputs, run, step);
+  DW_CHECK(way.route.has_value());
+  if (way.is_restored) {
+    begin_return(*config.mutable_retention(), run.id(), step);
+    way.passing ? add_lost_step(config, way.passing->id(), step)
+                : make_replay_for_reader(config, begin_restoring(config, inputs, *way.route, run.id()), reader);
+    return accept();
+  }
   if (const pb::Run* earlier = find_replay(config, run.id(), step))
     end_replay(config, *find_run(config, earlier->id()));
-  const std::optional<ReplayRoute> route = route_to(inputs, run, step, Sources::any);
-  if (!route) return refuse("the pool has no step of this run from which to recompute it");
-  pb::Run& replay = begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms));
-  make_replay_of_owed_step(config, replay, request.pin().charged_to());
+  pb::Run& replay = begin_plain_replay(config, inputs, *way.route);
+  make_replay_for_reader(config, replay, reader);
   *replay.mutable_replay()->mutable_expected() = request.expected();
-  replay.mutable_replay()->add_awaited_pins()->set_seconds(kRecomputedStepStays.count());
+  replay.mutable_replay()->add_awaited_pins()->set_seconds(kLeaseAfterARequest.count());
   return accept();
 }
 
@@ -288,31 +322,28 @@ std::vector<pb::Command> requests_for(const pb::Run& run) {
 
 }  // namespace
 
-std::optional<pb::Reply> wait_for_owed_step(pb::Retention& retention, const RetentionInputs& inputs,
-                                            const pb::Command& command) {
+std::optional<pb::Reply> wait_for_evicted_step(pb::Retention& retention, const RetentionInputs& inputs,
+                                               const pb::Command& command) {
   const pb::ClusterConfig& config = inputs.config;
   const pb::Command::Pin& pin = command.replay().pin();
   const Step step{pin.step()};
   const pb::Run* run = find_run(config, command.run());
-  if (!pin.may_be_owed() || !is_wanted(config, command.run(), step) || run->has_replay()) return std::nullopt;
+  if (!pin.may_be_evicted() || !is_wanted(config, command.run(), step) || run->has_replay()) return std::nullopt;
   if (std::chrono::seconds(pin.seconds()) > kLongestPin) return std::nullopt;
   if (is_held(config, run_storing(config, *run, step).id(), step)) return accept();
-  if (!is_owed(retention, run->id(), step)) return refuse("it is no longer owed");
-  const pb::Run* earlier = find_replay(config, run->id(), step);
+  if (!is_leased(retention, run->id(), step)) return refuse("its lease has ended");
+  const pb::Run* restoring = find_restoring_replay(config, run->id(), step);
+  const pb::Run* earlier = restoring ? restoring : find_replay(config, run->id(), step);
   if (earlier && earlier->replay().stage() == Replay::FAILED) return refuse("its replay failed: " + earlier->failure());
-  if (std::string why = owe_step(retention, inputs, run->id(), pin); !why.empty()) return refuse(why);
-  if (earlier && earlier->replay().stage() == Replay::COMPUTING) return accept();
+  if (std::string why = lease_step(retention, inputs, *run, pin); !why.empty()) return refuse(why);
+  if (restoring) begin_return(retention, run->id(), step);
+  if (restoring || (earlier && earlier->replay().stage() == Replay::COMPUTING)) return accept();
 
-  const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
-  if (!route) return refuse("the pool has no step of this run from which to recompute it");
+  const WayBack way = way_back(retention, inputs, *run, step);
+  if (!way.route) return refuse("the pool has no step of this run from which to recompute it");
   const PoolRoom room(retention, inputs);
-  if (!room.has_room_for_owed_step(run->id())) return refuse("the pool's disks have no room to recompute it");
-  const double others = count_replays_ahead(inputs, *route);
-  const bool must_queue = others > 0 && (others + 1) * kStepsOfRoomForAReplay > room.free_slots(run->id()) &&
-                          !is_for_a_pin(inputs, room, run->id(), pin);
-  if (must_queue || std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
-    return refuse("other steps are recomputed first");
-  }
+  if (!room.has_room_to_restore(run->id())) return refuse("the pool's disks have no room to recompute it");
+  if (must_wait_for_others(inputs, room, *way.route, pin)) return refuse("other steps are recomputed first");
   return std::nullopt;
 }
 
@@ -325,7 +356,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const History& history = history_of(inputs.histories, run->id());
   if (step.value < run->first_step() || step >= history.end()) return refuse("the run has not committed that step");
   if (std::chrono::seconds(pin.seconds()) > kLongestPin) return refuse("the time is beyond the limit for pins");
-  if (pin.may_be_owed()) return recompute_owed_step(config, inputs, *run, command);
+  if (pin.may_be_evicted()) return bring_back_evicted_step(config, inputs, *run, command);
   if (const pb::Run& holder = run_storing(config, *run, step); is_held(config, holder.id(), step)) {
     return pin_and_restore(config, inputs, holder, request);
   }
@@ -352,7 +383,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const uint64_t kept_changes = request.has_first_frame() ? steps_between({request.first_frame()}, step) : 0;
   if (std::string why_not = check_quota(config, inputs, run->id(), pin.owner(), kept_changes); !why_not.empty())
     return refuse(why_not);
-  make_way_for_a_replay(config, inputs);
+  free_a_place(config);
   const std::optional<ReplayRoute> route = kept_changes > 0 ? route_past(inputs, *run, {request.first_frame()}, step)
                                                             : route_to(inputs, *run, step, Sources::any);
   // A refusal would cost a snapshot for good.

@@ -10,10 +10,10 @@ namespace driftwell {
 // A request without an owner is the pool's own, for a scheduled snapshot. Repeating it changes nothing.
 pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
 
-// Most requests for an owed step only keep it owed, which leaves the list of runs as it is. This answers those, and
-// returns nothing for all that need `request_replay`.
-std::optional<pb::Reply> wait_for_owed_step(pb::Retention& retention, const RetentionInputs& inputs,
-                                            const pb::Command& command);
+// Most requests for an evicted step only renew its lease, which leaves the list of runs as it is. This answers those,
+// and returns nothing for all that need `request_replay`.
+std::optional<pb::Reply> wait_for_evicted_step(pb::Retention& retention, const RetentionInputs& inputs,
+                                               const pb::Command& command);
 
 // Whether the command is about a replay that is still computing, and for which its owner waits.
 bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin);

@@ -7,6 +7,7 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/store_worker.h"
+#include "cluster/retention/leases.h"
 #include "cluster/retention/room.h"
 #include "store/wire.h"
 
@@ -16,8 +17,9 @@ namespace {
 using Hold = pb::Hold;
 using Replay = pb::Replay;
 
-// Full disks make room within a second or two, by compacting. If a run waits for longer, readers are in its way.
-constexpr std::chrono::seconds kLongestWaitForReaders(5);
+bool is_held_or_returning(const pb::ClusterConfig& config, RunId run, Step step) {
+  return is_held(config, run, step) || is_returning(config.retention(), run, step);
+}
 
 bool has_a_purpose(const pb::ClusterConfig& config, const pb::Run& run) {
   const Replay& replay = run.replay();
@@ -26,7 +28,11 @@ bool has_a_purpose(const pb::ClusterConfig& config, const pb::Run& run) {
     return rechecked && !rechecked->hidden() && rechecked->recheck().replay() == run.id();
   }
   if (!is_restoring(run)) return is_wanted(config, replay.run(), {run.last_step()});
-  return !replay.lost_steps().empty() && find_run(config, replay.run()) && find_run(config, replay.restores());
+  const auto is_needed = [&](uint64_t step) {
+    return !is_for_readers(run) || is_held_or_returning(config, replay.restores(), {step});
+  };
+  return std::ranges::any_of(replay.lost_steps(), is_needed) && find_run(config, replay.run()) &&
+         find_run(config, replay.restores());
 }
 
 // Whether the replay has nothing that it can go on from.
@@ -67,21 +73,18 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   }
 
   if (replay.awaited_pins().empty() && !is_restoring(run)) return Next::end;
-  const bool is_only_for_a_debt =
-      !replay.owed_to().empty() && replay.awaited_pins_size() == 1 && is_awaited_by(replay, "");
-  if (is_only_for_a_debt && !is_owed(config.retention(), replay.run(), {run.last_step()})) return Next::end;
-  // The step stays owed, so the next request begins another replay if there is room then.
-  const bool gives_way =
-      is_only_for_a_debt && inputs.disks.full_for > kLongestWaitForReaders && does_a_run_advance(inputs);
+  // The step stays leased, so the next request begins another replay if there is room then.
+  const bool is_only_for_readers = is_for_readers(run) && replay.awaited_pins_size() == 1 && is_awaited_by(replay, "");
+  if (is_only_for_readers &&
+      (does_a_run_wait(inputs) || !is_leased(config.retention(), replay.run(), {run.last_step()})))
+    return Next::end;
   if (const pb::Run* restoring = find_restoring_replay(config, run.id(), {run.last_step()})) {
-    if (gives_way) return Next::end;
     return restoring->replay().stage() == Replay::FAILED ? Next::fail_with_its_restoration : Next::nothing;
   }
   // Its holds must not change while steps may be under way.
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() && !waits_to_try_other_side(inputs, run) ? Next::conclude : Next::nothing;
   }
-  if (gives_way) return Next::end;
   // It begins again as soon as an inventory finds a step to start from. The inventory ends a restoring one by itself.
   if (age_ms > milliseconds_in(kWaitForSource) && config.retention().losses().are_certain() && !is_restoring(run) &&
       has_lost_its_start(inputs, run) &&
@@ -130,9 +133,10 @@ void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Ru
 pb::Run& begin_again(pb::ClusterConfig& config, const RetentionInputs& inputs, RunId id, const ReplayRoute& route) {
   const Replay replay = find_run(config, id)->replay();
   end_replay(config, *find_run(config, id));
-  if (replay.restores() != 0) return begin_restoring(config, inputs, route, replay.restores());
-  pb::Run& successor = begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
-  if (!replay.owed_to().empty()) make_replay_of_owed_step(config, successor, replay.owed_to());
+  pb::Run& successor = replay.restores() != 0 ? begin_restoring(config, inputs, route, replay.restores())
+                                              : begin_plain_replay(config, inputs, route);
+  make_replay_for_reader(config, successor, replay.reader());
+  if (is_restoring(successor)) return successor;
   Replay& state = *successor.mutable_replay();
   *state.mutable_expected() = replay.expected();
   *state.mutable_awaited_pins() = replay.awaited_pins();
@@ -152,7 +156,7 @@ pb::Run& begin_again_by_restoring(pb::ClusterConfig& config, const RetentionInpu
   holder.clear_model();
   *holder.mutable_initial() = tally;
   pb::Run& restoring = begin_restoring(config, inputs, route, holder.id());
-  if (!holder.replay().owed_to().empty()) keep_no_copy_of_start(config, restoring);
+  make_replay_for_reader(config, restoring, holder.replay().reader());
   return restoring;
 }
 
@@ -219,16 +223,16 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   if (replay.stage() == Replay::FAILED) return;
 
   for (const Replay::AwaitedPin& awaited : replay.awaited_pins()) {
-    Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
+    Hold& pin = *retention.add_holds() = hold_on_step(Hold::LEASE, run.id(), {run.last_step()}, copies_of(run));
     pin.set_owner(awaited.owner());
-    if (awaited.owner().empty()) pin.set_charged_to(replay.owed_to());
+    if (awaited.owner().empty()) pin.set_charged_to(replay.reader());
+    if (awaited.owner().empty()) pin.set_asked_ms(inputs.clock_ms);
     pin.set_expires_ms(expiry_after(std::chrono::seconds(awaited.seconds()), inputs));
     if (awaited.owner().empty()) continue;
     pin.set_through(awaited.through());
     pin.set_follows_default(awaited.follows_default());
     pin.set_requests(awaited.is_asked_again() ? 1 : 0);
     pin.set_copies(copies_for_clients(config, run));
-    pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     // The pin keeps the number that its request got. It is promised at once, and an inventory still checks its copies.
     pin.set_asked_ms(awaited.asked_ms());
     pin.set_copies_seen_ms(pin.asked_ms());
@@ -240,7 +244,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
 bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step step,
                          const std::map<RunStep, size_t>& copies) {
   const RunId holder = run.replay().restores();
-  if (!is_held(inputs.config, holder, step)) return false;
+  if (!is_held_or_returning(inputs.config, holder, step)) return false;
   const auto found = copies.find({holder, step});
   const bool has_it =
       run.replay().stage() == Replay::FINISHED || has_recomputed(inputs.config, inputs.histories, run, step);
@@ -318,6 +322,9 @@ void review_replays_after_inventory(const Amend& amend, const RetentionInputs& i
     const pb::Run& run = config.runs(i);
     if (!run.has_replay()) continue;
     for (const uint64_t step : std::vector(run.replay().lost_steps().begin(), run.replay().lost_steps().end())) {
+      const RunId holder = run.replay().restores();
+      if (copies.contains({holder, {step}}) && is_returning(config.retention(), holder, {step}))
+        finish_return(*amend().mutable_retention(), holder, {step}, inputs.clock_ms);
       if (!is_still_to_restore(inputs, run, {step}, copies)) forget_lost_step(amend(), run.id(), {step});
     }
     if (!has_a_purpose(config, run)) {

@@ -22,12 +22,10 @@ StoredSteps find_sources(const RetentionInputs& inputs, const pb::Run& run, Sour
   consider(run, newest_or_first(run, history));
   if (sources == Sources::any) consider(run, oldest_recent_step(config, run.id()));
   for (const pb::Hold& hold : wanted(config.retention(), run)) {
-    if (hold.reason() == pb::Hold::RECENT && hold.has_expires_ms() && sources == Sources::any) {
-      for (const Step end : {range_of(hold).first, range_of(hold).last}) consider(run, end);
-    }
-    if (hold.reason() == pb::Hold::RECENT || !is_readable(hold)) continue;
-    if (is_brief(hold) && sources != Sources::any) continue;
-    for (const Step step : steps_of(hold, history.end())) consider(run, step);
+    if (hold.reason() == pb::Hold::RECENT || !is_readable(hold) || (is_brief(hold) && sources != Sources::any))
+      continue;
+    const std::vector<Step> ends{range_of(hold).first, range_of(hold).last};
+    for (const Step step : is_lease(hold) ? ends : steps_of(hold, history.end())) consider(run, step);
   }
   for (const pb::Run* branch : branches_with_copies(config, run)) consider(*branch, {branch->first_step()});
   return found;

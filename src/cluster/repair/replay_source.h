@@ -19,7 +19,7 @@ struct ReplayRoute {
 // Which steps a replay may start from.
 enum class Sources {
   lasting,  // Those that the inventory covers, and the newest.
-  any,      // Also the recent and the briefly pinned ones, which may be lost without anyone knowing.
+  any,      // Also the recent and the other leased ones, which may be lost without anyone knowing.
 };
 
 // The steps from which a replay can start, each with the run that stores it, or with null if the model makes it.

@@ -11,8 +11,10 @@
 #include "cluster/repair/recheck.h"
 #include "cluster/repair/repair_goals.h"
 #include "cluster/repair/replay_review.h"
+#include "cluster/retention/claims.h"
+#include "cluster/retention/invariants.h"
+#include "cluster/retention/leases.h"
 #include "cluster/retention/retention_policy.h"
-#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -28,13 +30,6 @@ bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& fir
   return std::ranges::any_of(first_steps, [&](const auto& first) {
     const auto newest = newest_stored.find(first.first);
     return newest != newest_stored.end() && Step{newest->second} >= first.second;
-  });
-}
-
-bool is_room_lent_to_a_replay(const RetentionInputs& inputs) {
-  return std::ranges::any_of(inputs.config.runs(), [&](const pb::Run& run) {
-    return !run.replay().owed_to().empty() && !run.has_suspended_at() && inputs.of(run).start &&
-           PoolRoom(inputs.config.retention(), inputs).must_runs_make_way(run.replay().run());
   });
 }
 
@@ -65,7 +60,7 @@ RetentionInputs StorageManager::inputs() const {
   std::map<RunId, RunProgress> sides;
   for (const pb::Run& side : replicator.config().runs()) {
     if (is_side_run(side) && !side.has_suspended_at())
-      sides[side.id()].oldest_owed = parts_.window.floor(side.id(), parts_.context.now());
+      sides[side.id()].oldest_shown = parts_.window.floor(side.id(), parts_.context.now());
   }
   for (const auto& [id, start] : stint_starts_) {
     sides[id].start = start;
@@ -76,7 +71,7 @@ RetentionInputs StorageManager::inputs() const {
           .timing = parts_.context.options.timing,
           .clock_ms = parts_.metadata.clock_ms(),
           .disks = parts_.disks.outlook(),
-          .oldest_owed = parts_.window.floor(run, parts_.context.now()),
+          .oldest_shown = parts_.window.floor(run, parts_.context.now()),
           .recovery_step = run != replicator.opening_run() ? std::nullopt
                            : stored                        ? stored->step
                                                            : start_,
@@ -124,6 +119,8 @@ void StorageManager::review_holds() {
   known.disks = parts_.disks.take_outlook();
   pb::Retention retention = replicator.config().retention();
   driftwell::review_holds(retention, known);
+  if (const std::string broken = broken_invariant(replicator.config().retention(), retention, known); !broken.empty())
+    check_failed(broken.c_str(), __FILE__, __LINE__);
   replicator.set_retention(std::move(retention));
 
   // Clients get this alert from the slots (query/alerts.h). The stored one is for the log and for servers of release
@@ -147,12 +144,11 @@ void StorageManager::tick(bool stepping) {
     pb::Retention retention = replicator.config().retention();
     for (const pb::Run& run : replicator.config().runs()) {
       if (!run.has_suspended_at() && !run.has_replay())
-        owe_steps_that_absent_servers_show(retention, inputs(), run.id());
+        lease_steps_that_absent_servers_show(retention, inputs(), run.id());
     }
     replicator.set_retention(std::move(retention));
   }
   review_holds();
-  runs_make_way_ = is_room_lent_to_a_replay(inputs());
   report_disks();
 
   // Disks are reported with acknowledgements, so a pool that waits for room sends appends with no news.
@@ -222,7 +218,7 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
   if (stepping_) unrepaired[active] = parts_.replicator.committed_end(active);
   for (const auto& entry : stint_starts_) unrepaired[entry.first] = parts_.replicator.committed_end(entry.first);
   for (const Hold& hold : wanted(config)) {
-    if (!with_recent || hold.reason() != Hold::RECENT) continue;
+    if (!with_recent || (hold.reason() != Hold::RECENT && hold.cause() != Hold::SHOWN)) continue;
     // Clients read a replay's steps only through pins, which are repaired. Its range can last as long as any pin.
     const pb::Run* run = find_run(config, hold.run());
     if (run && run->has_replay() && !stint_starts_.contains(hold.run())) continue;
@@ -546,9 +542,6 @@ void StorageManager::report_disks() {
                        list_some(names_of_members(replicator.config(), is_full)), consequence);
   }
   replicator.set_alert("full disks", text);
-  replicator.set_alert("room lent", runs_make_way_ ? "A step that a reader was promised is being recomputed, and the "
-                                                     "run waits for room meanwhile; add servers or raise --disk"
-                                                   : "");
 }
 
 }  // namespace driftwell

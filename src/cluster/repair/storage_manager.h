@@ -51,8 +51,6 @@ class StorageManager {
   void set_leaving(const std::map<ServerId, Leaving>& leaving);
   // A server is free to go when an inventory that began after its last work shows that no step depends on it.
   const Dependence& dependence_on(ServerId server) const { return leaving_.at(server).verdict; }
-  // Whether all but the replays must wait, because a step that is owed can only be recomputed in their room.
-  bool must_runs_make_way() const { return runs_make_way_; }
 
  private:
   // For each run, the first step that a leaving server must not store. Repair covers the earlier ones.
@@ -86,7 +84,6 @@ class StorageManager {
   std::map<RunId, Step> stint_starts_;
   bool stepping_ = true;
   bool has_noted_absent_servers_ = false;
-  bool runs_make_way_ = false;
   bool has_taken_inventory_ = false;
   std::shared_ptr<const std::set<RunStep>> unreadable_;
   uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.

@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "cluster/retention/room.h"
-#include "cluster/retention/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -17,7 +16,7 @@ using Hold = pb::Hold;
 std::string refuse_for_pins(pb::Retention& retention, const RetentionInputs& inputs, double needed, double pinned) {
   uint64_t last_expiry = inputs.clock_ms;
   for (const Hold& hold : retention.holds()) {
-    if (is_clients_pin(hold)) last_expiry = std::max(last_expiry, hold.expires_ms() + hold.notice_ms());
+    if (is_clients_pin(hold)) last_expiry = std::max(last_expiry, hold.expires_ms() + retention.lease_ms());
   }
   pb::Retention::Reservation& reservation = *retention.mutable_for_refused_run();
   reservation.set_bytes(std::max(reservation.bytes(), static_cast<uint64_t>(needed)));
@@ -37,6 +36,20 @@ std::string describe_lack(const RoomForRun& room) {
       std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6));
 }
 
+void leave_out(pb::Retention& retention, const pb::Run& run) {
+  erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
+  slots_of(retention, run).set_end(0);
+}
+
+// `resume` then checks their room anew.
+void end_claims_of_stopped_runs(pb::Retention& retention, const RetentionInputs& inputs, RunId about_to_stop = 0) {
+  for (pb::Slots& slots : *retention.mutable_slots()) {
+    const pb::Run* run = find_run(inputs.config, slots.run());
+    if (run && (run->id() == about_to_stop || !may_advance(*run, history_of(inputs.histories, run->id()))))
+      slots.clear_claim();
+  }
+}
+
 }  // namespace
 
 std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles,
@@ -47,11 +60,9 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
   pb::Retention then = retention;
   for (const pb::Run& old : runs) {
     const bool is_superseded = is_recoverable(old) && old.replaced_by() == run.replaces();
-    if (!is_superseded || std::ranges::count(runs, old.id(), &pb::Run::parent) > 0) continue;
-    erase_holds(then, [&](const Hold& hold) { return hold.run() == old.id(); });
-    slots_of(then, old).set_end(0);
+    if (is_superseded && std::ranges::count(runs, old.id(), &pb::Run::parent) == 0) leave_out(then, old);
   }
-  const RoomForRun room = room_for_run(then, inputs, run, particles, stopped);
+  const RoomForRun room = room_for_run(then, inputs, run, particles, {.stopped = stopped});
   if (room.needed > room.left) {
     const auto replaced = std::ranges::find_if(runs, [&](const pb::Run& old) {
       return is_recoverable(old) && old.model().empty() && std::ranges::distance(wanted(then, old)) > 0;
@@ -64,6 +75,11 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
   const double spare = room.left - room.needed - room.kept - pinned;
   if (pinned > 0 && spare < 0) return refuse_for_pins(retention, inputs, room.needed + room.kept, pinned);
 
+  if (const RoomForRun beside = room_for_run(then, inputs, run, particles, {.with_stopped_runs = true});
+      beside.needed > beside.left) {
+    end_claims_of_stopped_runs(retention, inputs, stopped);
+  }
+
   // The uploads whose clients have been silent for longest go first.
   while (room_for_run(retention, inputs, run, particles).uploads > std::max(spare, 0.0)) {
     const auto silent_since = [&](const Hold& hold) {
@@ -74,26 +90,44 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
   return "";
 }
 
-std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, uint64_t last_step) {
-  if (inputs.disks.usable_bytes == 0 || !run.has_last_step() || last_step <= run.last_step()) return "";
-  // A branch that has taken the place and the name of its parent may go as far as that one was admitted to.
-  const pb::Run* parent = find_run(inputs.config, run.parent());
-  const bool has_taken_over = parent && parent->name() == run.name();
-  if (has_taken_over && (!parent->has_last_step() || last_step <= parent->last_step())) return "";
-  pb::Run longer = run;
-  longer.set_last_step(last_step);
-  const uint64_t particles = particles_of(inputs.config, inputs.histories, run);
-  // A run that exists is not ended for want of waypoints, since an older release may have accepted it.
-  const auto room_for = [&](const pb::Run& settings) {
-    RoomForRun room = room_for_run(inputs.config.retention(), inputs, settings, particles);
-    room.needed -= room.for_waypoints;
+std::string admit_resumed_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                              std::optional<uint64_t> last_step) {
+  const pb::ClusterConfig& config = inputs.config;
+  pb::Run resumed = run;
+  resumed.set_state(pb::Run::RUNNING);
+  if (last_step) resumed.set_last_step(*last_step);
+  if (inputs.disks.usable_bytes == 0 || !may_advance(resumed, history_of(inputs.histories, run.id()))) return "";
+  const uint64_t particles = particles_of(config, inputs.histories, run);
+
+  pb::Retention then = retention;
+  const std::map<RunId, Step> shared = needed_ends(config);
+  for (const pb::Run& other : config.runs()) {
+    if (is_deleted(other) && !shared.contains(other.id())) leave_out(then, other);
+  }
+  const uint64_t kept = count_kept_steps(kept_ranges(retention, run), history_of(inputs.histories, run.id()).end());
+  const auto room_for = [&](const pb::Run& settings, bool with_stopped_runs) {
+    RoomForRun room = room_for_run(then, inputs, settings, particles, {.with_stopped_runs = with_stopped_runs});
+    room.needed -= room.for_latest;  // An older release may have accepted the run without that.
+    room.left -= static_cast<double>((kept - std::min<uint64_t>(kept, 1)) * bytes_of_a_step(particles, copies_of(run)));
     return room;
   };
-  const RoomForRun room = room_for(longer);
-  // Other runs may have been given the room of one that has ended.
-  const bool has_ended = history_of(inputs.histories, run.id()).end().value > run.last_step();
-  const bool has_its_room = !has_ended && room.needed <= room_for(run).needed;
-  return has_its_room || room.needed <= room.left ? "" : describe_lack(room);
+  const RoomForRun room = room_for(resumed, false);
+  // A branch that has taken the place and the name of its parent may go as far as that one was admitted to.
+  const pb::Run* parent = find_run(config, run.parent());
+  const bool has_room_of_parent =
+      parent && parent->name() == run.name() &&
+      (!parent->has_last_step() || (resumed.has_last_step() && resumed.last_step() <= parent->last_step()));
+  // Resuming a run calls off its replacement, and so saves it from being deleted.
+  const bool is_being_replaced = std::ranges::count(config.runs(), run.id(), &pb::Run::replaces) > 0;
+  const bool has_its_room =
+      (holds_claim(retention, inputs, run) || is_being_replaced) && room.needed <= room_for(run, false).needed;
+  if (!has_its_room && !has_room_of_parent) {
+    if (room.needed > room.left) return describe_lack(room);
+    if (const RoomForRun beside = room_for(resumed, true); beside.needed > beside.left)
+      end_claims_of_stopped_runs(retention, inputs);
+  }
+  *slots_of(retention, run).mutable_claim() = claim_of(resumed, particles, inputs.timing);
+  return "";
 }
 
 std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement) {

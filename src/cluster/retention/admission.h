@@ -1,4 +1,4 @@
-// Decides whether the disks can take a new run, or its upload.
+// Decides whether the disks can take the claim of a run that is submitted or resumed, or an upload.
 #pragma once
 
 #include "cluster/retention/inputs.h"
@@ -8,12 +8,15 @@ namespace driftwell {
 // The end of a refusal after which the client waits, and announces its upload again.
 constexpr std::string_view kOtherUploadsGoFirst = "other uploads of yours are under way, and one must end first";
 
-// Returns why the disks cannot take this run to its end, or nothing. It ends other uploads if the run needs their room.
-// If only pins are in the way, it keeps them from being renewed, so even a refusal may change `retention`.
+// Returns why the disks cannot take this run to its end, or nothing. It ends other uploads, and the claims of stopped
+// runs, if the run needs their room. If only pins are in the way, it keeps them from being renewed, so even a refusal
+// may change `retention`.
 std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles,
                       RunId stopped = 0);
-// Returns why the disks cannot take the run to a later last step, or nothing.
-std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, uint64_t last_step);
+// Returns why the disks cannot take the run to that last step, or nothing. It then has its claim, even if it is
+// stopped.
+std::string admit_resumed_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                              std::optional<uint64_t> last_step);
 // Has the servers keep the first step of a run that is being uploaded. Returns why they will not, or nothing.
 std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement);
 

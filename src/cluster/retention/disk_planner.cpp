@@ -233,8 +233,6 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
   review_speeds(machines);
   review_fullness(machines, members, now);
   outlook_.tight = outlook_.tight || is_a_needed_disk_tight(can_do_without);
-  full_since_ = outlook_.full ? full_since_.value_or(now) : std::optional<Instant>();
-  outlook_.full_for = now - full_since_.value_or(now);
   outlook_.share_elsewhere = share_elsewhere(machines, can_do_without);
 }
 
@@ -301,7 +299,7 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
   outlook_.tight = are_many(tight);
 
   // Full servers hand their work to the others. If they are many, and the pool as a whole is crowded, that would only
-  // fill the others too. The run then first waits for the recent steps to expire, and after that goes on with whoever
+  // fill the others too. The run then first waits for evicted steps to be deleted, and after that goes on with whoever
   // has room.
   const bool can_do_without = have_two_machines_room();
   if (!are_many(beyond_full) && (can_do_without || beyond_full == 0)) {
@@ -310,8 +308,8 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
     return;
   }
   many_full_since_ = many_full_since_.value_or(now);
-  if (!outlook_.full) next_stuck_ = now + 2 * notice_;  // Only the time in which the run has waited counts.
-  outlook_.full = !can_do_without || (is_pool_crowded && now - *many_full_since_ < notice_);
+  if (!outlook_.full) next_stuck_ = now + 2 * retention_;  // Only the time in which the run has waited counts.
+  outlook_.full = !can_do_without || (is_pool_crowded && now - *many_full_since_ < retention_);
   outlook_.tight = outlook_.crowded = true;
   outlook_.used_share = std::max(outlook_.used_share, kFullShare);
   outlook_.excess_bytes = excess_bytes(machines);
@@ -323,7 +321,7 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
       static_cast<double>(outlook_.usable_bytes) < kClearlyLess * static_cast<double>(usable_when_stuck_);
   if (outlook_.full && now >= next_stuck_ && !was_in_vain) {
     outlook_.stuck = true;
-    next_stuck_ = now + 2 * notice_;
+    next_stuck_ = now + 2 * retention_;
     last_stuck_ = now;
     usable_when_stuck_ = outlook_.usable_bytes;
   }

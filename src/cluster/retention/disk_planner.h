@@ -31,7 +31,6 @@ struct DiskOutlook {
   // By how much the pool as a whole is less full than `used_share`. It is 0 unless the run can do without the servers
   // that are crowded, since it could not use that room otherwise.
   double share_elsewhere = 0;
-  Duration full_for{};    // How long the run has been waiting.
   double above_mean = 0;  // By how much `used_share` exceeds the share of all bytes that is used.
   // The share of `usable_bytes` that the loss of one machine can take. It is 0 if no run could go on after that.
   double share_at_risk = 0;
@@ -45,8 +44,8 @@ class DiskPlanner {
   // Whether a run can go on if these servers get no new steps.
   using CanDoWithout = std::function<bool(const std::set<ServerId>&)>;
 
-  // `notice`: how long a step that was promised to a client may still take room.
-  explicit DiskPlanner(Duration notice) : notice_(notice) {}
+  // `retention` (Timing) is also the unit of the time for which a run waits for room before it gives anything up.
+  explicit DiskPlanner(Duration retention) : retention_(retention) {}
 
   void take(const pb::DiskReport& report);
   // Their disks count for nothing in the outlook, but each can be full. They are not among the `machines` below.
@@ -92,7 +91,7 @@ class DiskPlanner {
   void review_fullness(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
   void review_speeds(const std::map<ServerId, std::string>& machines);
 
-  const Duration notice_;
+  const Duration retention_;
   std::map<ServerId, pb::DiskReport> reports_;
   std::map<ServerId, uint64_t> most_usable_bytes_;
   std::set<ServerId> full_;
@@ -102,7 +101,6 @@ class DiskPlanner {
   double members_per_report_ = 1;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;
-  std::optional<Instant> full_since_;
   Instant next_stuck_{};
   uint64_t usable_when_stuck_ = 0;
   Instant last_stuck_{};

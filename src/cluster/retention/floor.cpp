@@ -136,7 +136,7 @@ History::StepFilter steps_that_may_be_stored(const pb::ClusterConfig& config, Ru
     });
   };
   const Wanted listed_holds = wanted(config, run);
-  std::vector<StepRange> held;
+  std::vector<StepRange> held = evicted_steps(config.retention(), run);
   for (const pb::Hold& hold : listed_holds) held.push_back(range_of(hold));
   return [may_be_kept, held = std::move(held), checkpoints = std::move(checkpoints)](uint64_t step) {
     return std::ranges::any_of(held, [&](const StepRange& range) { return range.contains({step}); }) ||

@@ -25,7 +25,7 @@ std::map<RunId, Step> fixed_ends(const pb::Floor& floor, const pb::ClusterConfig
 void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterConfig& committed,
                 const Histories& histories);
 
-// Thins the history. It keeps the commits of the steps that the configuration holds, and those that a floor may need:
+// Thins the history. It keeps the commits of the steps that are held or leased, and those that a floor may need:
 // of the kept steps, and of `checkpoints`.
 void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints = {});
 // The steps whose commits that keeps in any case.

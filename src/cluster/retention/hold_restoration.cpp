@@ -6,8 +6,8 @@
 
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/retention/claims.h"
 #include "cluster/retention/floor.h"
-#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -21,8 +21,7 @@ constexpr std::chrono::days kOlderCheckpointsStay(7);
 // A replay that has finished keeps only its results. The others are about to end (`restart_replays`).
 bool is_for_a_replays_result(const Hold& hold, const pb::Run& replay) {
   if (is_restoring(replay)) return hold.reason() == Hold::RESTORING;
-  const bool has_its_reason =
-      hold.reason() == Hold::PIN || hold.reason() == Hold::UNPINNED || hold.reason() == Hold::BRANCH;
+  const bool has_its_reason = is_lease(hold) || hold.reason() == Hold::BRANCH;
   return has_its_reason && hold.first() == replay.last_step() && hold.last() == replay.last_step();
 }
 
@@ -45,12 +44,10 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
       return !is_on_one_step || !history.find({hold.first()});
     case Hold::BRANCH:
       return !is_on_one_step || !is_for_a_branch(hold, inputs.config);
-    case Hold::PIN:
     case Hold::TRUSTED:
       return !is_on_one_step || is_on_later_steps;
-    case Hold::RECENT:
-    case Hold::UNPINNED:
-      return is_on_later_steps;
+    case Hold::LEASE:
+      return (is_requested(hold) && !is_on_one_step) || is_on_later_steps;
     case Hold::RESTORING:
       return !run->has_replay() && !run->hidden();
     default:
@@ -63,7 +60,7 @@ void drop_repeated_holds(pb::Retention& retention) {
   std::set<std::tuple<RunId, Hold::Reason, uint64_t, std::string, RunId>> seen;
   erase_holds(retention, [&](const Hold& hold) {
     const bool counts = rank_of(hold) == Rank::recovery && hold.reason() != Hold::BRANCH && !hold.has_expires_ms();
-    const bool is_pin = hold.reason() == Hold::PIN;
+    const bool is_pin = is_requested(hold);
     return (counts || is_pin) && !seen.insert({hold.run(), hold.reason(), hold.first(), is_pin ? hold.owner() : "",
                                                is_clients_pin(hold) ? hold.through() : 0})
                                       .second;
@@ -71,9 +68,9 @@ void drop_repeated_holds(pb::Retention& retention) {
 }
 
 // A client may just have been told of the step.
-void end_with_notice(Hold& hold, const RetentionInputs& inputs) {
-  hold = hold_on_step(Hold::UNPINNED, hold.run(), {hold.first()}, hold.copies());
-  hold.set_expires_ms(expiry_after(inputs.timing.retention, inputs));
+void end_with_a_lease(Hold& hold, const RetentionInputs& inputs) {
+  const Step step{hold.first()};
+  hold = lease_left_on(hold.run(), {step, step}, hold.copies(), expiry_after(inputs.timing.retention, inputs));
 }
 
 bool is_lasting(const Hold& hold, Hold::Reason reason) { return hold.reason() == reason && !hold.has_expires_ms(); }
@@ -112,7 +109,7 @@ void end_holds_without_a_cause(pb::Retention& retention, const RetentionInputs& 
     if (!is_lasting(hold, Hold::TRUSTED) && !is_lasting(hold, Hold::CHECKPOINT)) continue;
     if (needed[hold.reason()].contains({hold.run(), hold.first()})) continue;
     if (hold.reason() == Hold::TRUSTED && is_advised_by_an_alert(inputs.config, {hold.first()})) continue;
-    end_with_notice(hold, inputs);
+    end_with_a_lease(hold, inputs);
   }
 }
 
@@ -120,7 +117,7 @@ void end_holds_without_a_cause(pb::Retention& retention, const RetentionInputs& 
 std::optional<Duration> longest_term(const Hold& hold) {
   if (hold.reason() == Hold::UPLOAD) return kLongestSilenceOfAnUpload;
   if (hold.reason() == Hold::TRUSTED && hold.has_expires_ms()) return kOlderCheckpointsStay;
-  const bool expires = hold.reason() == Hold::PIN || hold.reason() == Hold::UNPINNED || hold.has_expires_ms();
+  const bool expires = is_lease(hold) || hold.has_expires_ms();
   // Older versions allowed pins of a day.
   return expires ? std::optional<Duration>(std::chrono::days(1)) : std::nullopt;
 }
@@ -130,8 +127,6 @@ void cut_back(Hold& hold, const RetentionInputs& inputs) {
     hold.set_expires_ms(
         std::min(hold.has_expires_ms() ? hold.expires_ms() : UINT64_MAX, expiry_after(*longest, inputs)));
   }
-  const auto retention_ms = static_cast<uint32_t>(inputs.timing.retention / std::chrono::milliseconds(1));
-  hold.set_notice_ms(std::min(hold.notice_ms(), retention_ms));
   if (hold.reason() != Hold::BRANCH) hold.clear_branch();  // Or the hold would end with the run that this names.
   const pb::Run* run = find_run(inputs.config, hold.run());
   if (!run) return;
@@ -230,7 +225,7 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
 void end_older_checkpoints(pb::Retention& retention, const RetentionInputs& inputs) {
   for (Hold& hold : *retention.mutable_holds()) {
     const bool may_be_one = hold.reason() == Hold::TRUSTED || hold.reason() == Hold::CHECKPOINT;
-    if (may_be_one && hold.has_expires_ms()) end_with_notice(hold, inputs);
+    if (may_be_one && hold.has_expires_ms()) end_with_a_lease(hold, inputs);
   }
 }
 

@@ -153,7 +153,7 @@ TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
   thin_out(slots(), {}, {UINT64_MAX}, 2);
   slots().set_oldest_recent(1000);
   (*config.mutable_retention()->add_holds() = hold_on_step(Hold::TRUSTED, kRun, {0}, 2)).clear_last();
-  *config.mutable_retention()->add_holds() = hold_on_step(Hold::PIN, kRun, {3}, 99);
+  *config.mutable_retention()->add_holds() = hold_on_step(Hold::LEASE, kRun, {3}, 99);
   restore();
   EXPECT_THAT(kept(), ElementsAre(0, 25, 50, 75, 100, 125));
   EXPECT_TRUE(is_held(config, kRun, {135}));

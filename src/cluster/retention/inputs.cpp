@@ -5,7 +5,7 @@
 namespace driftwell {
 
 RunProgress RetentionInputs::of(const pb::Run& run) const {
-  if (!is_side_run(run)) return {oldest_owed, recovery_step};
+  if (!is_side_run(run)) return {oldest_shown, recovery_step};
   return sides.contains(run.id()) ? sides.at(run.id()) : RunProgress{};
 }
 

@@ -13,7 +13,7 @@ namespace driftwell {
 
 // How a run that is not suspended stands. The first two are as in RetentionInputs.
 struct RunProgress {
-  Step oldest_owed;
+  Step oldest_shown;
   std::optional<Step> recovery_step;
   std::optional<Step> start;  // Of a side run's stint, if one is under way.
 };
@@ -26,7 +26,7 @@ struct RetentionInputs {
   uint64_t clock_ms = 0;  // The pool's clock (pb::Retention).
   DiskOutlook disks;
   // Of the active run:
-  Step oldest_owed;                   // No earlier step has been the newest within Timing::retention.
+  Step oldest_shown;                  // No earlier step has been the newest within Timing::retention.
   std::optional<Step> recovery_step;  // The newest step that is whole on the servers that are here, if that is known.
   // The held steps of any run that the last inventory did not find whole. Null before the first.
   std::shared_ptr<const std::set<std::pair<RunId, Step>>> unreadable;

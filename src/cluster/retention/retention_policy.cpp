@@ -3,12 +3,9 @@
 #include <algorithm>
 
 #include "cluster/catalog/replays.h"
-#include "cluster/catalog/view.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/retention/pins.h"
+#include "cluster/retention/leases.h"
 #include "cluster/retention/room.h"
-#include "cluster/retention/storage_params.h"
-#include "cluster/retention/waypoints.h"
 
 namespace driftwell {
 namespace {
@@ -17,30 +14,7 @@ using Hold = pb::Hold;
 
 constexpr int kMaxDropsAtOnce = 2000;
 
-// The steps from `first` to before `end` leave the disks, although a status may have shown them a moment ago.
-void owe_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, RunId run, Step first, Step end) {
-  if (first >= end) return;
-  auto& all = *retention.mutable_owed();
-  const auto found =
-      std::ranges::find_if(all, [&](const Hold& owed) { return owed.run() == run && owed.reason() == Hold::RECENT; });
-  Hold& owed = found != all.end() ? *found : (*all.Add() = hold_on_step(Hold::RECENT, run, first, 0));
-  owed.set_last(end.value - 1);
-  owed.set_expires_ms(expiry_after(inputs.timing.retention, inputs));
-}
-
-void review_owed_steps(pb::Retention& retention, const RetentionInputs& inputs) {
-  auto& all = *retention.mutable_owed();
-  for (Hold& owed : all) {
-    const pb::Run* run = owed.reason() == Hold::RECENT ? find_run(inputs.config, owed.run()) : nullptr;
-    if (run && !run->has_suspended_at()) owed.set_first(std::max(owed.first(), inputs.of(*run).oldest_owed.value));
-  }
-  const auto has_ended = [&](const Hold& owed) {
-    return owed.expires_ms() <= inputs.clock_ms || owed.first() > owed.last();
-  };
-  all.erase(std::remove_if(all.begin(), all.end(), has_ended), all.end());
-}
-
-// The oldest step for which a query's request for a pin may still be on its way.
+// The oldest step for which a query's request for a lease may still be on its way.
 Step oldest_step_to_pin(const History& history, Step newest) {
   double age_s = 0;
   Step step = newest;
@@ -51,81 +25,42 @@ Step oldest_step_to_pin(const History& history, Step newest) {
   return step;
 }
 
-// Whether the changes of its recent steps alone take more than the reserved waypoints. That needs no count of the room.
-bool is_fast(const History& history, const Timing& timing) {
-  return seconds(timing.retention) * kChangeBytesPerParticle >
-         kReservedWaypoints * kPackedBytesPerParticle * history.typical_step_s();
-}
-
-// While there is room, a step stays for Timing::retention after the next one is shown, so that servers can name any
-// new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
-// of their own that runs out, and from then on only the newest few stay, unless they are few anyway. The others
-// are owed.
-void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
+// A step stays leased for Timing::retention after the next one is shown, so that servers can name any new step to a
+// client without asking the leader. Those from `oldest_that_fits` on are also stored. A run that is suspended no longer
+// moves its recent steps along, so they get leases of their own.
+void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                         Step oldest_that_fits) {
   pb::Slots& slots = slots_of(retention, run);
-  const bool is_active = !run.has_suspended_at();
   const History& history = history_of(inputs.histories, run.id());
   const Step newest = newest_or_first(run, history);
-  const Step oldest = slots.has_oldest_recent() ? Step{slots.oldest_recent()} : newest;
-  if (slots.has_end() && oldest.value >= slots.end()) return;
-
+  const Step stored = slots.has_oldest_recent() ? Step{slots.oldest_recent()} : newest;
+  const Step shown = slots.has_oldest_shown() ? std::min(Step{slots.oldest_shown()}, stored) : stored;
+  if (slots.has_end() && stored.value >= slots.end()) return slots.clear_oldest_shown();
   if (run.replay().has_first_frame()) {
     return slots.set_oldest_recent(std::min(newest, step_in_replay(run, {run.replay().first_frame()})).value);
   }
   if (run.has_replay()) return slots.set_oldest_recent(newest.value);  // No client can ask for its earlier steps.
-  const bool had_notice = !slots.recent_lack_notice();
-  if (had_notice && (is_active ? !has_room : oldest < newest)) {
-    const Step first = is_active ? std::max(oldest, std::min(inputs.of(run).oldest_owed, newest)) : oldest;
-    Hold& promised = *retention.add_holds() = hold_on_steps(Hold::RECENT, run.id(), {first, newest}, 0);
-    promised.set_notice_ms(retention.notice_ms());
-    promised.set_expires_ms(inputs.clock_ms + promised.notice_ms());
-    slots.set_recent_lack_notice(true);
-  }
-  Step first = is_active ? inputs.of(run).oldest_owed : newest;
-  if (slots.recent_lack_notice()) {
-    const bool is_crowded = inputs.disks.crowded || inputs.disks.fullest_share > kReadersShare;
-    if (!wants_steps(run, history) || is_crowded) {
-      first = newest;
-    } else if (is_fast(history, inputs.timing) || !PoolRoom(retention, inputs).do_recent_steps_fit_as_waypoints(run)) {
-      first = std::max(first, oldest_step_to_pin(history, newest));
-    }
-    const Step oldest_owed = std::max(oldest, is_active ? inputs.of(run).oldest_owed : Step{});
-    if (!had_notice) owe_recent_steps(retention, inputs, run.id(), oldest_owed, std::min(first, newest));
-  }
-  slots.set_oldest_recent(std::max(oldest, std::min(first, newest)).value);
-  // The promised steps go one by one, as they would have. The pool's clock alone is not enough: it stops in an outage.
-  for (Hold* promised : holds_of(retention, run.id(), Hold::RECENT)) {
-    if (!promised->has_expires_ms()) continue;
-    // While a run is suspended, servers promise these steps until the hold expires. That binds after it resumes, too.
-    if (!is_active) promised->clear_notice_ms();
-    if (promised->notice_ms() == 0) continue;
-    promised->set_first(std::max(promised->first(), std::min(inputs.of(run).oldest_owed, newest).value));
-    if (promised->first() > promised->last()) promised->set_expires_ms(0);
-  }
-  // Waiting for the earlier promises to run out keeps the list short when disks hover about the limit.
-  const bool has_promises = std::ranges::count(holds_of(retention, run.id(), Hold::RECENT), true,
-                                               [](const Hold* hold) { return hold->has_expires_ms(); }) > 0;
-  if (!is_active || (has_room && !has_promises)) slots.clear_recent_lack_notice();
-  is_active ? slots.clear_newest_recent() : slots.set_newest_recent(newest.value);
-  if (slots.recent_lack_notice()) retention.set_lacks_recent_steps(true);
-}
 
-// The same goes for the kept steps. While there is room, one that is thinned out stays for Timing::retention more.
-void review_notice(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
-  const Step end = history_of(inputs.histories, run.id()).end();
-  const std::vector<Hold*> unpinned = holds_of(retention, run.id(), Hold::UNPINNED);
-  const bool has_promises = std::ranges::any_of(unpinned, [](const Hold* hold) { return hold->stride() > 0; });
-  pb::Slots& slots = slots_of(retention, run);
-  if (has_room && !has_promises) slots.clear_kept_lack_notice();
-  if (has_room || slots.kept_lack_notice() || end == Step{}) return;
-  for (const Hold& kept : holds_in_slots(retention, run)) {
-    if (kept.reason() != Hold::KEPT || kept.first() >= end.value) continue;
-    Hold& promised = *retention.add_holds() = kept;
-    promised.set_reason(Hold::UNPINNED);
-    promised.set_last(std::min(range_of(kept).last, end - 1).value);
-    promised.set_expires_ms(inputs.clock_ms + kept.notice_ms());
+  slots.clear_oldest_shown();
+  if (run.has_suspended_at()) {
+    const uint64_t expires_ms = inputs.clock_ms + retention.lease_ms();
+    if (shown < stored) add_evicted_lease(retention, run.id(), {shown, stored - 1}, expires_ms);
+    if (stored < newest)
+      (*retention.add_holds() = lease_left_on(run.id(), {stored, newest}, 0, expires_ms)).set_cause(Hold::SHOWN);
+    slots.set_oldest_recent(std::max(stored, newest).value);
+    slots.set_newest_recent(newest.value);
+    return slots.clear_lacks_recent_steps();
   }
-  slots.set_kept_lack_notice(true);
+  const Step floor = std::min(inputs.of(run).oldest_shown, newest);
+  const bool can_spare_a_second =
+      wants_steps(run, history) && !inputs.disks.crowded && inputs.disks.fullest_share <= kReadersShare;
+  if (can_spare_a_second && oldest_that_fits > floor)
+    oldest_that_fits = std::min(oldest_that_fits, oldest_step_to_pin(history, newest));
+  slots.set_oldest_recent(std::max({stored, floor, oldest_that_fits}).value);
+  slots.clear_newest_recent();
+  if (std::max(shown, floor).value < slots.oldest_recent()) slots.set_oldest_shown(std::max(shown, floor).value);
+  slots.set_lacks_recent_steps(slots.has_oldest_shown() || inputs.disks.tight);
+  if (slots.lacks_recent_steps()) retention.set_lacks_recent_steps(true);
 }
 
 void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
@@ -160,29 +95,33 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
       hold_on_step(Hold::CHECKPOINT, run.id(), {history.newest().step()}, std::max(copies_of(run), kCheckpointCopies));
 }
 
-// A status may have listed the step a moment ago. Steps that go within a few seconds share an entry.
-void owe_thinned_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, Step step, uint64_t stride) {
+// A status may have listed the step a moment ago. Steps that are evicted within a few seconds share a lease.
+void lease_thinned_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step step,
+                        uint64_t stride, bool has_room) {
   const uint64_t expires_ms = expiry_after(inputs.timing.retention, inputs);
-  for (Hold& owed : *retention.mutable_owed()) {
-    const bool is_alike = owed.reason() == Hold::KEPT && owed.run() == run && owed.stride() == stride;
-    if (is_alike && owed.expires_ms() >= expires_ms && owed.last() < step.value) return owed.set_last(step.value);
+  if (has_room) {
+    *retention.add_holds() =
+        lease_left_on(run.id(), {step, step}, copies_of(run), inputs.clock_ms + retention.lease_ms());
+    return;
   }
-  Hold& owed = *retention.add_owed() = hold_on_step(Hold::KEPT, run, step, 0);
-  owed.set_stride(stride);
-  owed.set_expires_ms(expires_ms + milliseconds_in(kRecomputedStepStays));
+  for (Hold& lease : *retention.mutable_holds()) {
+    const bool is_alike = is_evicted(lease) && lease.run() == run.id() && lease.stride() == stride;
+    if (is_alike && lease.expires_ms() >= expires_ms && range_of(lease).last < step) return lease.set_last(step.value);
+  }
+  add_evicted_lease(retention, run.id(), {step, step}, expires_ms + milliseconds_in(kRecomputedStepStays))
+      .set_stride(stride);
 }
 
 // Drops one kept step: the oldest odd one where they lie densest. When none is left there, the stride has doubled.
-void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
+void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end,
+                        bool has_room) {
   pb::Slots& slots = slots_of(retention, run);
   const StepRange fine = std::ranges::min(kept_ranges(run, slots), {}, &StepRange::stride);
   const uint64_t multiples_before = fine.first.value / fine.stride + (fine.first.value % fine.stride == 0 ? 0 : 1);
   const Step odd{(multiples_before | 1) * fine.stride};
   if (odd >= end || !fine.contains(odd)) return thin_out(slots, fine.first, fine.last);
   thin_out(slots, fine.first, odd);
-  if (slots.kept_lack_notice()) return owe_thinned_step(retention, inputs, run.id(), odd, fine.stride);
-  Hold& notice = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), odd, copies_of(run));
-  notice.set_expires_ms(inputs.clock_ms + retention.notice_ms());
+  lease_thinned_step(retention, inputs, run, odd, fine.stride, has_room);
 }
 
 // Drops as few kept steps as will let a waiting run go on, and none if even all of them would not. What a drop frees is
@@ -195,7 +134,7 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
   pb::Retention draft = retention;
   for (int i = 0; least_bytes_of_lasting_steps(draft, inputs, run) > goal; ++i) {
     if (i == kMaxDropsAtOnce || count_kept_steps(kept_ranges(draft, run), end) <= 1) return;
-    drop_one_kept_step(draft, inputs, run, end);
+    drop_one_kept_step(draft, inputs, run, end, /*has_room=*/false);
   }
   slots_of(draft, run).set_dropped_at_end(end.value);
   retention = std::move(draft);
@@ -233,15 +172,16 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   const size_t reviewed = count_kept_steps(kept_ranges(retention, run), reviewed_end);
   if (kept <= reviewed) return;
   const DiskOutlook& disks = inputs.disks;
-  const double passing_share =
-      PoolRoom(retention, inputs).taken_for_a_while() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
+  const PoolRoom room(retention, inputs);
+  const double passing_share = room.taken_for_a_while() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
   const bool is_crowded = disks.pooled_share() - passing_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
   const pb::Slots::Allowance allowance = next_allowance(slots.allowance(), allowed, kept, inputs);
   allowed = std::max<size_t>({allowed, allowance.steps(), reviewed, 1});
 
+  const double spare_slots = kept > allowed ? room.slots_for_thinned_steps(run.id()) : 0;
   for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(kept_ranges(retention, run), end) > allowed; ++i) {
-    drop_one_kept_step(retention, inputs, run, end);
+    drop_one_kept_step(retention, inputs, run, end, i + 1 <= spare_slots);
   }
   slots.set_reviewed_end(end.value);
   *slots.mutable_allowance() = allowance;
@@ -256,8 +196,7 @@ void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& 
 
 struct RunToReview {
   const pb::Run* run;
-  bool has_room_for_recent_steps;
-  bool has_room_for_notice;
+  Step oldest_that_fits;
 };
 
 // Whether a review would change nothing. A pool may have thousands of runs that have come to rest or wait to begin.
@@ -268,7 +207,7 @@ bool is_settled(const pb::Retention& retention, const RetentionInputs& inputs, c
   if (!slots) return run.suspended_at() == history.end().value;
   const uint64_t newest = newest_or_first(run, history).value;
   return slots->has_newest_recent() && slots->newest_recent() == newest && slots->oldest_recent() == newest &&
-         !slots->recent_lack_notice() && !slots->kept_lack_notice();
+         !slots->lacks_recent_steps() && !slots->has_oldest_shown();
 }
 
 // Those of a run that is only paused stay, since they remember how many kept steps had room.
@@ -276,7 +215,9 @@ void forget_needless_slots(pb::Retention& retention, const RetentionInputs& inpu
   auto& all = *retention.mutable_slots();
   const auto is_needless = [&](const pb::Slots& slots) {
     const pb::Run* run = find_run(inputs.config, slots.run());
-    return !run || (run->has_last_step() && run->suspended_at() > run->last_step() && says_nothing(slots, *run));
+    if (!run) return true;
+    const bool has_ended = run->has_last_step() && run->suspended_at() > run->last_step();
+    return has_ended && !may_advance(*run, history_of(inputs.histories, run->id())) && says_nothing(slots, *run);
   };
   all.erase(std::remove_if(all.begin(), all.end(), is_needless), all.end());
 }
@@ -286,8 +227,12 @@ std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const Re
   std::vector<RunToReview> runs;
   for (const pb::Run& run : inputs.config.runs()) {
     if (is_settled(retention, inputs, run)) continue;
-    runs.push_back(
-        {&run, !run.has_suspended_at() && room.has_room_for_recent_steps(run), room.has_room_for_notice(run)});
+    const pb::Slots* slots = find_slots(retention, run.id());
+    const Step oldest = std::max(inputs.of(run).oldest_shown, Step{slots ? slots->oldest_recent() : 0});
+    const bool has_recent_steps = !run.has_suspended_at() && !run.has_replay();
+    runs.push_back({&run, has_recent_steps ? std::min(room.oldest_recent_step_that_fits(run, oldest),
+                                                      newest_or_first(run, history_of(inputs.histories, run.id())))
+                                           : oldest});
   }
   return runs;
 }
@@ -295,17 +240,14 @@ std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const Re
 }  // namespace
 
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
-  expire_holds(retention, inputs);
-  retention.set_notice_ms(milliseconds_in(inputs.timing.retention));
+  retention.set_lease_ms(milliseconds_in(inputs.timing.retention));
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
   retention.clear_lacks_recent_steps();
-  review_owed_steps(retention, inputs);
+  review_claims(retention, inputs);
   for (const RunToReview& each : runs_to_review(retention, inputs)) {
     const pb::Run& run = *each.run;
-    review_recent_steps(retention, inputs, run, each.has_room_for_recent_steps);
-    review_notice(retention, inputs, run, each.has_room_for_notice);
+    review_recent_steps(retention, inputs, run, each.oldest_that_fits);
     if (run.has_suspended_at()) continue;
-    review_waypoints(retention, inputs, run);
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     // The steps that were under way when a run was paused, stopped or deleted push out no old one. The operator has
@@ -317,24 +259,8 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
       make_room_for_waiting_run(retention, inputs, run);
     }
   }
+  review_leases(retention, inputs);
   forget_needless_slots(retention, inputs);
-}
-
-void owe_steps_that_absent_servers_show(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
-  const History& history = history_of(inputs.histories, run);
-  if (history.empty() || std::cmp_greater_equal(retention.owed_size(), kMaxOwedSteps)) return;
-  // The run may have gone on for a few timeouts before the cut was noticed.
-  constexpr int kTimeoutsUnnoticed = 3;
-  Hold owed = hold_on_step(Hold::UNPINNED, run, history.end() - 1, 0);
-  for (double age_s = 0; age_s < seconds(kTimeoutsUnnoticed * inputs.timing.suspicion) && owed.first() > 0;) {
-    const pb::Commit* commit = history.find({owed.first()});
-    const Step before{owed.first() - 1};
-    if (!commit || !(is_held(inputs.config, run, before) || is_owed(retention, run, before))) break;
-    age_s += commit->interval_s();
-    owed.set_first(before.value);
-  }
-  owed.set_expires_ms(inputs.clock_ms + milliseconds_in(kViewLasts + kOwedAfterARequest));
-  *retention.add_owed() = owed;
 }
 
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run) {

@@ -18,7 +18,7 @@ class RetentionWindow {
 
   // This server has begun to show the last step of `history` as the newest.
   void shown(RunId run, const History& history, Instant now);
-  // The newest step that has been shown for the whole retention time, or step 0. No earlier one is owed to anyone.
+  // The newest step that has been shown for the whole retention time, or step 0. No earlier one is leased as recent.
   Step floor(RunId run, Instant now);
   // Forgets the other runs, once their last steps are old.
   void keep_only(const std::map<RunId, Step>& runs, Instant now);

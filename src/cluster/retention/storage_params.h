@@ -20,19 +20,26 @@ constexpr double kStepsOfRoomToAdvance = 1 + kChangesInALog * kChangeBytesPerPar
 // A store that is short of space keeps the newest step within one and a half bases. The rest is for the steps under
 // way, and for the slice that is being compacted.
 constexpr double kMinStepsOfRoomToAdvance = 2;
-// The replay of an owed step stores only its newest step, which on such a disk is one and a half bases. So is the
-// run's.
+// A replay that keeps no copy of its start stores only its newest step, which on such a disk is one and a half bases.
 constexpr double kStepsOfRoomToRecompute = 1.25;
+// At its end, a restored step is stored both in the replay and in its run, as bases without last kicks.
+constexpr double kStepsOfRoomToRestore = 2 * kMinPackedBytesPerParticle / kPackedBytesPerParticle;
+static_assert(kStepsOfRoomToRestore <= kMinStepsOfRoomToAdvance, "a claim has two steps for a replay");
 // Any other also keeps the step from which it starts.
 constexpr double kStepsOfRoomForAReplay = 1 + kMinStepsOfRoomToAdvance;
-// Clients' pins leave this much, so that `latest` can move on while one token stays on an earlier step.
-constexpr double kMinServedSteps = 3;
-// In a large run `latest` moves on about every 12 s, and each of its steps is pinned for about 80 s.
+constexpr double kForStepsUnderWay = 0.25;
+// A server's metadata log, its open log files, and the steps that a fast run writes before the leader hears that the
+// disk is full. None of these shrinks with the run.
+constexpr double kOverheadBytesOfAServer = 4e6;
+constexpr double kMaxOverheadShare = 0.125;
+// A run claims this many, and pins leave them, so that `latest` can move on while one token stays on an earlier step.
+constexpr size_t kClaimedStepsForLatest = 3;
+// In a large run `latest` moves on about every 12 s, and each of its steps is leased for about 80 s.
 constexpr size_t kStepsForLatest = 8;
-// On disks that have no room for the recent steps, a step of `latest` is pinned only for the 15 s in which it is named
-// and the 35 s that are then owed. So `latest` keeps its pace with five steps.
+// On disks that have no room for the recent steps, a step of `latest` is leased only for the 15 s in which it is named
+// and the 35 s that are then promised. So `latest` keeps its pace with five steps.
 constexpr std::chrono::seconds kShortestPinForLatest(51);
-// It needs room for the present step and the next. Without that it is the newest step, and all its steps are only owed.
+// It needs room for the present step and the next. Without that it is the newest step, and its leases are evicted.
 constexpr size_t kStepsForLatestToMove = 2;
 
 // ---- Shares of a server's usable disk space. ----
@@ -74,24 +81,28 @@ constexpr uint64_t kKeptStepsInAnyMemory = 10'000;
 constexpr uint64_t kMemoryBytesForAKeptStep = uint64_t{16} * 2000;
 // Whatever a leader holds, every server keeps the commits of at least this many of a run's kept steps, evenly spaced.
 constexpr uint64_t kKeptStepsOfAFloor = 1000;
-// A small run may have many brief pins, as its steps are short and need little room.
+// A small run may have many visited steps, as its steps are short and need little room.
 constexpr uint64_t kMaxPinnedParticles = 100'000'000;
 constexpr uint64_t kMaxPinsOfALargeRun = 64;
 // All tokens together may have more. The working day needs about 40, or 120 if `latest` moves every 3 s.
-constexpr uint64_t kMaxBriefPinsOfALargeRun = 192;
+constexpr uint64_t kMaxVisitsOfALargeRun = 192;
 constexpr uint64_t kMaxPinsOfASmallRun = 2048;
 constexpr uint64_t kMaxPinsOfAnOwner = 32;
-// One token's queries may take this part of the brief pins, which is 16 in a large run.
-constexpr uint64_t kBriefPinsPerTokensShare = 4;
-// These take no room on the disks, but every server is sent the list. One token may have the same part of them.
-constexpr uint64_t kMaxOwedSteps = 2048;
-constexpr int64_t kMaxOwedAfterReleases = kMaxOwedSteps / 8;  // Entries, each of which can be a range of steps.
+// One token's queries may take this part of them, which is 16 in a large run.
+constexpr uint64_t kVisitsPerTokensShare = 4;
+// Every server is sent the list of leases, so it has limits even where the disks have none.
+constexpr uint64_t kMaxClientsPins = 200 * kMaxPinsOfAnOwner;
+constexpr uint64_t kMaxVisits = 2560;
+constexpr uint64_t kMaxEvictedVisitsOfAToken = 512;
+// Of the leases that nobody has asked for. An evicted one can be on a range of steps.
+constexpr uint64_t kMaxStoredLeftOvers = 500;
+constexpr uint64_t kMaxEvictedLeftOvers = 256;
 constexpr std::chrono::seconds kLongestPin = std::chrono::hours(1);
 // A client waits this long for a pin to be confirmed, and is then told to ask again. Clients give up after about 30 s.
 constexpr std::chrono::seconds kLongestWaitForCopies(20);
-// Even without room for recent steps, a step stays long enough for a query's request for a pin to reach the leader.
+// Even without room for recent steps, a step stays long enough for a query's request for a lease to reach the leader.
 constexpr std::chrono::seconds kTimeToPin(1);
-// After visitors have lost a step, the stores get this long to free its room and to report that.
+// After an eviction, the stores get this long to free its room and to report that.
 constexpr std::chrono::seconds kTimeToFreeRoom(5);
 // If others took the room that the thinning of kept steps had freed, no more are dropped for their sake for this long.
 constexpr std::chrono::seconds kRestAfterVainThinning = std::chrono::hours(1);
@@ -115,16 +126,12 @@ constexpr size_t kMaxWaitingForAReplay = 256;
 constexpr std::chrono::seconds kWaitForSource(60);
 constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
 
-// A step that is owed stays so for this long after each request for it. Once recomputed, it stays long enough for the
-// waiting requests to come back, and then needs a brief pin like any other.
-constexpr std::chrono::seconds kOwedAfterARequest(35);
+// An evicted step stays leased for this long after each request for it. Once recomputed, it stays long enough for the
+// waiting requests to come back, and can then be evicted like any other.
+constexpr std::chrono::seconds kLeaseAfterARequest(35);
 constexpr std::chrono::seconds kRecomputedStepStays(5);
-// Owed recent steps get a stored one between them after this much computing, if there is room (waypoints.h).
-constexpr std::chrono::seconds kTimeBetweenWaypoints(6);
-constexpr std::chrono::seconds kTimeThatWaypointsCover(30);  // For which a shown step can be asked for.
-constexpr double kReservedWaypoints = 3;
-constexpr double kMaxWaypoints = 6;
-static_assert(kMaxWaypoints * kTimeBetweenWaypoints > kTimeThatWaypointsCover);
+// So many evicted steps can be on their way back at once, beside the lost ones.
+constexpr int kMaxReplaysForReaders = 16;
 
 // ---- Restoring lost steps (journal/restoring-lost-steps.md). ----
 // Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.

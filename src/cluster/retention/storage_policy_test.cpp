@@ -76,9 +76,9 @@ class RetentionPolicyTest : public testing::Test {
   // As for a step that an answer is to name.
   bool name(uint64_t step, const std::string& token) { return ask(step, token.empty() ? 51 : 75, "", token, true); }
   bool ask(uint64_t step, uint32_t seconds, const std::string& owner, const std::string& charged_to,
-           bool may_be_owed = false) {
+           bool may_be_evicted = false) {
     pb::Command::Pin pin;
-    pin.set_may_be_owed(may_be_owed);
+    pin.set_may_be_evicted(may_be_evicted);
     pin.set_step(step);
     pin.set_seconds(seconds);
     pin.set_owner(owner);
@@ -88,7 +88,7 @@ class RetentionPolicyTest : public testing::Test {
   }
 
   bool is_promised(uint64_t step) const {
-    return is_held(config, kRun, {step}) || is_owed(config.retention(), kRun, {step});
+    return is_held(config, kRun, {step}) || is_leased(config.retention(), kRun, {step});
   }
   std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
 
@@ -146,7 +146,7 @@ TEST_F(RetentionPolicyTest, AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksH
     histories[kRun].add(commit);
     RetentionInputs given = inputs();
     given.clock_ms = 1000 * now / kStepsASecond;
-    given.oldest_owed = {now - std::min(now, 45 * kStepsASecond)};
+    given.oldest_shown = {now - std::min(now, 45 * kStepsASecond)};
     review_holds(*config.mutable_retention(), given);
     if (now % 50 != 0) continue;
     report_disks();
@@ -180,7 +180,7 @@ class WaypointTest : public RetentionPolicyTest {
       histories[kRun].add(commit);
       RetentionInputs given = inputs();
       given.clock_ms = now * step_ms;
-      given.oldest_owed = {now - std::min(now, 45'000 / step_ms)};
+      given.oldest_shown = {now - std::min(now, 45'000 / step_ms)};
       review_holds(*config.mutable_retention(), given);
     }
   }
@@ -372,7 +372,7 @@ TEST_F(RetentionPolicyTest, TheFirstPromisesOfAFastRunAndItsKeptStepsCrowdNoDisk
     commit.mutable_tally()->set_count(particles);
     histories[kRun].add(commit);
     RetentionInputs given = inputs();
-    given.oldest_owed = {};
+    given.oldest_shown = {};
     review_holds(*config.mutable_retention(), given);
   }
   EXPECT_LE(steps_on_disk(), kReadersShare * 43 - kMinServedSteps);
@@ -397,7 +397,7 @@ TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
   set_room_for_steps(7);
   disks.tight = disks_report = true;
   commit_up_to(50);
-  EXPECT_TRUE(name(50, "") && is_owed(config.retention(), kRun, {50}));
+  EXPECT_TRUE(name(50, "") && is_leased(config.retention(), kRun, {50}));
   EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
 
   const auto can_recompute = [&](double stored_steps) {
@@ -959,7 +959,7 @@ TEST_F(RetentionPolicyTest, ThePoolGrantsNoMorePinsThanSurviveARevocation) {
   commit_up_to(40);
   ASSERT_TRUE(pin(1, "ada"));
   const auto pin_in_other_run = [&](uint64_t step, const std::string& owner) {
-    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kRun + 1, {step}, 2)).set_owner(owner);
+    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kRun + 1, {step}, 2)).set_owner(owner);
   };
   for (uint64_t step = 0; step < kMaxPinsOfAnOwner; ++step) pin_in_other_run(step, "grace");
   EXPECT_FALSE(pin(2, "grace"));

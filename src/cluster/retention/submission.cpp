@@ -10,9 +10,9 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/retention/admission.h"
+#include "cluster/retention/claims.h"
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/retention_policy.h"
-#include "cluster/retention/room.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -163,6 +163,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     }
   }
   open_slots(config, run, particles_of(run));
+  *slots_of(retention, run).mutable_claim() = claim_of(run, particles_of(run), inputs.timing);
 
   std::string message = fmt::format("Run {} is added.", run.name());
   const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));

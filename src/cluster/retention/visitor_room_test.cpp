@@ -180,7 +180,7 @@ class Day {
 
   void ask(Visitor& visitor) {
     // One who has thought for longer than the step was promised gets a 410, and begins anew.
-    const bool is_gone = !is_held(config_, kRun, visitor.step) && !is_owed(config_.retention(), kRun, visitor.step);
+    const bool is_gone = !is_held(config_, kRun, visitor.step) && !is_leased(config_.retention(), kRun, visitor.step);
     const bool begins = visitor.queries_left == 0 || is_gone;
     if (begins) {
       visitor.queries_left = 1 + random_() % 40;
@@ -201,7 +201,7 @@ class Day {
     pin.set_step(step.value);
     pin.set_seconds(75);
     pin.set_charged_to(token);
-    pin.set_may_be_owed(true);
+    pin.set_may_be_evicted(true);
     add_pin(*config_.mutable_retention(), inputs(), config_.runs(0), pin);
   }
 

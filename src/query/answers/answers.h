@@ -108,7 +108,7 @@ Answerer ask_force_check(Parameters& parameters);
 // The tracks through this one step.
 Answerer ask_track_points(Parameters& parameters);
 
-// What tracks through owed steps have found so far, a step at a time.
+// What tracks through evicted steps have found so far, a step at a time.
 struct TrackPieces {
   TrackPieces(const ViewWatch& watch, uint64_t bytes);
 

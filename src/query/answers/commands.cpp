@@ -44,13 +44,13 @@ void forget_work(pb::Reply& status) {
 }
 
 pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& user,
-                        bool may_be_owed = false) {
+                        bool may_be_evicted = false) {
   pb::Command command;
   command.set_run(step.run);
   command.mutable_pin()->set_step(step.step.value);
   command.mutable_pin()->set_seconds(static_cast<uint32_t>(duration.count()));
   command.mutable_pin()->set_charged_to(user);
-  command.mutable_pin()->set_may_be_owed(may_be_owed);
+  command.mutable_pin()->set_may_be_evicted(may_be_evicted);
   return command;
 }
 
@@ -63,14 +63,10 @@ std::chrono::seconds brief_term(const PoolView& view, const std::string& user) {
   return must_be_short(view, user) ? kShortestPinForLatest : kBriefPin;
 }
 
-Duration owed_to_visitors_for(const PoolView& view, const StepKey& step, Instant now) {
-  Instant until = now;
-  for (const pb::Hold& owed : view.config->retention().owed()) {
-    if (owed.charged_to().empty() || owed.run() != step.run || owed.first() != step.step.value) continue;
-    const auto left_ms = static_cast<int64_t>(owed.expires_ms() - view.config->retention().clock_ms());
-    until = std::max<Instant>(until, view.config_received + 1ms * std::clamp<int64_t>(left_ms, 0, INT32_MAX));
-  }
-  return until - now;
+// A step that is held may have a lease that keeps nothing on disk. Asking again at each query would not change that.
+Duration evicted_for(const PoolView& view, const StepKey& step, Instant now) {
+  const pb::Hold* lease = find_pin(view.config->retention(), step.run, step.step, "");
+  return lease && is_evicted(*lease) ? view.expiry_of(*lease) - now : 0s;
 }
 
 }  // namespace
@@ -162,8 +158,8 @@ pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
     // If the step is still there, too many are pinned, or it is about to go.
     const PoolView view = watch_.view()->for_run(step.run);
     const RunId origin = view.run().has_replay() ? view.run().replay().run() : step.run;
-    if (!view.is_held(step.step) && is_owed(view.config->retention(), origin, step.step)) {
-      throw StepIsOwed({origin, step.step});
+    if (!view.is_held(step.step) && is_leased(view.config->retention(), origin, step.step)) {
+      throw StepIsEvicted({origin, step.step});
     }
     const int status = view.is_held(step.step) ? 429 : 410;
     throw HttpError(status, "step {} cannot be kept: {}", step.step.value, reply.message());
@@ -231,25 +227,28 @@ Duration Commands::available_for(const StepKey& step) const {
 
 bool Commands::will_stay(const StepKey& step) const { return available_for(step) >= kPromised; }
 
-void Commands::keep_askable(const StepKey& step, const std::string& user, bool may_be_owed) {
-  const Duration owed = may_be_owed && !user.empty() ? owed_to_visitors_for(*watch_.view(), step, watch_.now()) : 0s;
-  const Duration left = std::max(available_for(step), owed);
+void Commands::keep_askable(const StepKey& step, const std::string& user, bool may_be_evicted) {
+  const Duration evicted = may_be_evicted && !user.empty() ? evicted_for(*watch_.view(), step, watch_.now()) : 0s;
+  const Duration left = std::max(available_for(step), evicted);
   if (left >= kPromised) {
     const ViewPtr view = watch_.view();
     if (must_be_short(*view, user)) return;
-    const Duration early_by = is_held_as(*view, pb::Hold::PIN, step) ? kRenewEarlyBy : kPinEarlyBy;
+    const Duration early_by = is_held_as(*view, pb::Hold::LEASE, step) ? kRenewEarlyBy : kPinEarlyBy;
     if (left < kPromised + early_by && !is_held_as(*view, pb::Hold::KEPT, step)) pin_in_background(step, user);
     return;
   }
   replies_.sweep(kPromised);
   // One command serves all of this user's queries that need it now.
-  replies_.get(fmt::format("pin {} {} {} {}", step.run, step.step.value, may_be_owed, user), Duration(0), [&] {
-    send_brief_pin(step, pin_command(step, brief_term(*watch_.view(), user), user, may_be_owed));
+  replies_.get(fmt::format("pin {} {} {} {}", step.run, step.step.value, may_be_evicted, user), Duration(0), [&] {
+    send_brief_pin(step, pin_command(step, brief_term(*watch_.view(), user), user, may_be_evicted));
     return pb::Reply();
   });
 }
 
 std::shared_ptr<void> Commands::keep_renewing(const StepKey& step, const std::string& user) {
+  // A recent step would be evicted before one that has a lease of its own.
+  if (is_held_as(*watch_.view(), pb::Hold::RECENT, step) && !is_held_as(*watch_.view(), pb::Hold::LEASE, step))
+    pin_in_background(step, user);
   const auto wanted = std::make_shared<bool>();
   renew_later(step, user, wanted);
   return wanted;
@@ -268,7 +267,7 @@ std::string Commands::recompute(const StepKey& step, const Digest& recorded, con
   constexpr Duration kBetweenRequests = 250ms;  // Each one changes the cluster configuration.
   pb::Command command;
   command.set_run(step.run);
-  *command.mutable_replay()->mutable_pin() = pin_command(step, kOwedAfterARequest, user, true).pin();
+  *command.mutable_replay()->mutable_pin() = pin_command(step, kLeaseAfterARequest, user, true).pin();
   *command.mutable_replay()->mutable_expected() = to_wire(Tally{.state = recorded});
   if (is_for_a_pin) command.mutable_replay()->mutable_pin()->set_owner(user);
   return replies_
@@ -282,7 +281,7 @@ void Commands::pin_in_background(const StepKey& step, const std::string& user) {
   clock_.after({}, [this, step, user] {
     pb::Command command = pin_command(step, brief_term(*watch_.view(), user), user, true);
     command.mutable_pin()->set_can_wait(available_for(step) > kPromised + kPinEarlyBy &&
-                                        is_held_as(*watch_.view(), pb::Hold::PIN, step));
+                                        is_held_as(*watch_.view(), pb::Hold::LEASE, step));
     sender_(command, [this, step](const pb::Reply&) {
       const std::lock_guard held(mutex_);
       being_pinned_.erase(step);

@@ -61,12 +61,12 @@ class Commands {
   // Has the step stay while work on it is under way.
   void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
   // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned
-  // briefly, and usually before it has to be, so that the query need not wait. With `may_be_owed`, a lack of room is
+  // briefly, and usually before it has to be, so that the query need not wait. With `may_be_evicted`, a lack of room is
   // no reason for a 429: the pool then promises to recompute the step.
-  void keep_askable(const StepKey& step, const std::string& user, bool may_be_owed);
+  void keep_askable(const StepKey& step, const std::string& user, bool may_be_evicted);
   // Renews that promise in the background, for as long as the result lives.
   std::shared_ptr<void> keep_renewing(const StepKey& step, const std::string& user);
-  // Asks the leader to recompute a step that is owed, unless this user has just asked for one. Returns why it has not
+  // Asks the leader to recompute an evicted step, unless this user has just asked for one. Returns why it has not
   // begun, if that is known. A step that the user wants to pin does not wait for those that are only being read.
   std::string recompute(const StepKey& step, const Digest& recorded, const std::string& user, bool is_for_a_pin);
 

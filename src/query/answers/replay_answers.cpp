@@ -18,9 +18,9 @@ constexpr std::chrono::seconds kReplayArrives(2);  // From the leader's reply to
 // `view` has the run selected that first computed the step. Null if the step is neither stored nor being replayed.
 Json progress_json(const PoolView& view, Step step) {
   const RunId holder = run_storing(*view.config, view.run(), step).id();
-  const pb::Run* replay = find_restoring_replay(*view.config, holder, step);
-  if (!replay) replay = find_replay(*view.config, view.selected, step);
   const bool is_stored = is_held(*view.config, holder, step);
+  const pb::Run* replay = is_stored ? find_restoring_replay(*view.config, holder, step) : nullptr;
+  if (!replay) replay = find_replay(*view.config, view.selected, step);
   if (!is_stored && (!replay || replay->replay().stage() == pb::Replay::FINISHED)) return nullptr;
   Json json{{"step", step.value}, {"stage", "ready"}, {"from_step", step.value}, {"steps", 0}, {"steps_done", 0},
             {"estimated_s", 0},   {"failure", ""}};

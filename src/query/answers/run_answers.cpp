@@ -74,8 +74,9 @@ Json describe_replays(const PoolView& view) {
     const pb::Run* run = find_run(*view.config, replay.replay().run());
     if (!run || replay.replay().stage() != pb::Replay::COMPUTING) continue;
     std::set<std::string> tokens;
-    const std::string for_pool = replay.replay().owed_to().empty() ? "scheduled snapshots" : replay.replay().owed_to();
+    const std::string for_pool = replay.replay().reader().empty() ? "scheduled snapshots" : replay.replay().reader();
     for (const auto& pin : replay.replay().awaited_pins()) tokens.insert(pin.owner().empty() ? for_pool : pin.owner());
+    if (is_for_readers(replay)) tokens.insert(replay.replay().reader());
     if (is_for_recheck(replay)) tokens.insert("a recheck");
     const auto& lost = replay.replay().lost_steps();
     replays.push_back({{"run", run->name()},
@@ -432,7 +433,7 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
 
 // The request may have waited in a proxy, or in a server that hung, while its sender gave up and pinned the step again.
 // So it ends only the pin that it names. If it names none, it ends none that was
-// asked for after it arrived, and none once its sender has gone, and the step stays owed (`remove_pins`).
+// asked for after it arrived, and none once its sender has gone, and the step stays leased (`remove_pins`).
 HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::optional<uint64_t> named = parameters.whole("pin", 0, UINT64_MAX);

@@ -66,8 +66,9 @@ struct BeingReplayed : HttpError {
 };
 
 // The step is not stored, but it was promised. run_routes.h has it recomputed, so that no client gets this 410.
-struct StepIsOwed : HttpError {
-  explicit StepIsOwed(const StepKey& owed) : HttpError(410, "step {} is no longer kept", owed.step.value), key(owed) {}
+struct StepIsEvicted : HttpError {
+  explicit StepIsEvicted(const StepKey& evicted)
+      : HttpError(410, "step {} is no longer kept", evicted.step.value), key(evicted) {}
 
   StepKey key;  // With the run that first computed it.
 };

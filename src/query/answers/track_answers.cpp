@@ -77,20 +77,20 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   return steps;
 }
 
-bool has_owed_steps(const PoolView& view, const std::vector<uint64_t>& steps) {
+bool has_evicted_steps(const PoolView& view, const std::vector<uint64_t>& steps) {
   return std::ranges::any_of(steps, [&](uint64_t number) {
     const PoolView origin = view.for_step({number});
-    return !origin.is_held({number}) && is_owed(view.config->retention(), origin.selected, {number});
+    return !origin.is_held({number}) && is_leased(view.config->retention(), origin.selected, {number});
   });
 }
 
-// The pool may have room for only one owed step at a time. So they are read one by one, and what has been found is kept
-// for the request's next attempt. Throws StepIsOwed for the first one that is missing.
+// The pool may have room for only one evicted step at a time. So they are read one by one, and what has been found is
+// kept for the request's next attempt. Throws StepIsEvicted for the first one that is missing.
 std::vector<Particles> pick_one_by_one(const PoolAccess& pool, Room& room, TrackPieces& pieces, const Asker& asker,
                                        const pb::Selection& selection, std::span<const uint64_t> steps) {
   const uint64_t selection_key = checksum(selection.SerializeAsString());
   std::vector<Particles> found;
-  std::exception_ptr first_owed;
+  std::exception_ptr first_evicted;
   for (const uint64_t step : steps) {
     const auto pick = [&] {
       StepReader reader(pool, pool.run, std::to_string(step), asker);
@@ -102,12 +102,12 @@ std::vector<Particles> pick_one_by_one(const PoolAccess& pool, Room& room, Track
     try {
       const std::string key = cache_key(pool, {step}, fmt::format("{} {}", selection_key, asker.user));
       found.push_back(*pieces.memo.get(key, kTrackPiecesLast, pick));
-    } catch (const StepIsOwed& owed) {
-      pool.commands.keep_askable(owed.key, asker.user, true);  // It must stay owed until it has its turn.
-      if (!first_owed) first_owed = std::current_exception();
+    } catch (const StepIsEvicted& evicted) {
+      pool.commands.keep_askable(evicted.key, asker.user, true);  // It must stay leased until it has its turn.
+      if (!first_evicted) first_evicted = std::current_exception();
     }
   }
-  if (first_owed) std::rethrow_exception(first_owed);
+  if (first_evicted) std::rethrow_exception(first_evicted);
   return found;
 }
 
@@ -117,7 +117,7 @@ void append(std::vector<double>& all, const std::vector<double>& more, double fa
 
 StepReader successor_of(const StepReader& reader) try {
   return {reader.pool(), reader.pool().run, std::to_string(reader.step().value + 1), reader.asker()};
-} catch (const StepIsOwed&) {
+} catch (const StepIsEvicted&) {
   throw;
 } catch (const HttpError& error) {
   throw HttpError(error.status, "the forces of step {} are read from the next one, but {}", reader.step().value,
@@ -228,12 +228,12 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
 
   // The last step is always read anew, since the answer names it.
   std::vector<Particles> found;
-  if (steps.size() > 1 && has_owed_steps(view, steps)) {
+  if (steps.size() > 1 && has_evicted_steps(view, steps)) {
     if (steps.size() * selection.ids_size() * kBytesOfAPickedParticle > pieces.most_bytes / 2) {
       throw HttpError(429, "some of those steps are no longer stored; ask for fewer, or replay them first");
     }
     const StepKey last{view.for_step({steps.back()}).selected, {steps.back()}};
-    if (is_owed(view.config->retention(), last.run, last.step)) {
+    if (is_leased(view.config->retention(), last.run, last.step)) {
       pool.commands.keep_askable(last, request.caller.name, true);
     }
     found = pick_one_by_one(pool, room, pieces, asker_of(request), selection, std::span(steps).first(steps.size() - 1));

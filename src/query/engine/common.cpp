@@ -42,7 +42,7 @@ net::TreeTargets targets_of(const PoolView& view, Audience audience) {
 
 bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step) {
   return std::ranges::any_of(wanted(*view.config, step.run), [&](const pb::Hold& hold) {
-    return hold.reason() == reason && range_of(hold).contains(step.step);
+    return hold.reason() == reason && is_requested(hold) == is_lease(hold) && range_of(hold).contains(step.step);
   });
 }
 

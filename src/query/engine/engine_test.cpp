@@ -412,7 +412,7 @@ class VisitedPool : public TestEngines {
       run(4s);
       const uint64_t visited = latest(0).value();
       if (answers.contains(visited)) continue;
-      *config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {visited}, 2);
+      *config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, SampleRun::kRun, {visited}, 2);
       answers[visited] = sums(*this, 0, visited);
     }
     for (const auto& [visited, answer] : answers) EXPECT_EQ(sums(*this, 2, visited), answer);

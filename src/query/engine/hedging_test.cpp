@@ -195,7 +195,7 @@ TEST(Hedging, AHolderDoesNotReplayWhatTheOtherHasReadyUnlessThatOneIsStuck) {
 TEST(Hedging, ABackupThatStandsInForASilentOwnerNeedsItsThreadsForReplaysOnlyTheFirstTime) {
   TestEngines pool(3, 180'000);
   for (int step = 0; step < 3; ++step) pool.step();
-  *pool.config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {3}, 2);
+  *pool.config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, SampleRun::kRun, {3}, 2);
   pool.show(0, 3);
   const pb::QueryTask task = picking({pool.sample.particles(1).id[7]});
   const Tally from_owner = ask(pool, task, 3).found;
