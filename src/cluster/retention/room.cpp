@@ -148,7 +148,7 @@ size_t PoolRoom::slots_for_latest(RunId run) const {
   if (does_a_run_wait(inputs_)) return 0;
   // They leave all that a replay needs to begin, beside the servers' metadata.
   const double left = std::min(left_now_, left_to_recompute_ - kForStepsUnderWay * least_logs_);
-  const double slots = (left - taken_by_pins()) / step_bytes(run) - kStepsOfRoomToRestore;
+  const double slots = (left - taken_by_pins()) / step_bytes(run) - kStepsOfRoomToRecompute;
   const size_t most = inputs_.disks.crowded ? kStepsForLatestToMove : kStepsForLatest;
   return slots < kStepsForLatestToMove ? 0 : static_cast<size_t>(std::min(slots, static_cast<double>(most)));
 }
