@@ -61,7 +61,7 @@ def test_runs_pins_tokens_and_records_outlast_an_upgrade_in_turn(stop, tmp_path,
             assert live["digest"] == program.evolve_digests(LIVE_IC, live["step"])[-1]
 
         holds = get_json(labs, "/v1/admin/config")["retention"]["holds"]
-        assert any(hold.get("reason") == "PIN" and int(hold.get("first", 0)) == 23 for hold in holds)
+        assert any(hold.get("reason") == "LEASE" and int(hold.get("first", 0)) == 23 for hold in holds)
         assert labs.request("e", "/v1/runs", token=revoked).status == 401
 
         def digest_of(step):

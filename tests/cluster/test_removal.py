@@ -85,7 +85,7 @@ def test_a_lost_recent_step_that_is_asked_for_does_not_make_a_removal_need_force
         def is_pinned_or_gone():
             status = labs.request("a", f"/v1/steps/{lost}/sums").status
             holds = json.loads(labs.request("a", "/v1/admin/config").body).get("retention", {}).get("holds", [])
-            return status == 410 or any(hold.get("reason") == "PIN" and hold.get("first") == str(lost) for hold in holds)
+            return status == 410 or any(hold.get("reason") == "LEASE" and hold.get("first") == str(lost) for hold in holds)
 
         wait_until(is_pinned_or_gone, "the queries to pin the lost step")
         labs.servers.pop("e").kill()

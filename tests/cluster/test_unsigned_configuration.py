@@ -67,7 +67,7 @@ def empty_replay_of_a_kept_step(leader, **hold):
 
 
 def pinned_empty_replay_of_a_kept_step(leader):
-    return empty_replay_of_a_kept_step(leader, reason="PIN", owner="operator", copies=2, expires_ms=2**60)
+    return empty_replay_of_a_kept_step(leader, reason="LEASE", owner="operator", copies=2, expires_ms=2**60)
 
 
 def holds_that_end_with_a_replay(leader):
@@ -105,7 +105,7 @@ def configuration_just_within_the_limits(leader):
     """The next honest leader could add nothing to it."""
     swell(leader.config, (8 << 20) // 5 - 1000)
     for _ in range(2**15 - len(leader.config.retention.holds)):
-        leader.config.retention.holds.add(reason="PIN", run=leader.run.id, last=0, expires_ms=2**60)
+        leader.config.retention.holds.add(reason="LEASE", run=leader.run.id, last=0, expires_ms=2**60)
 
 
 ACCEPTED = [endless_replay_with_the_whole_pool, short_replay_that_stalls, empty_replay_of_a_kept_step,
@@ -170,7 +170,7 @@ def false_kept_steps_during_a_replay(leader):
 def holds_on_future_steps(leader):
     holds, run = leader.config.retention.holds, leader.run.id
     holds.add(reason="KEPT", run=run, stride=KEEP_EVERY // 2, copies=2)
-    holds.add(reason="UNPINNED", run=run, expires_ms=2**60)
+    holds.add(reason="LEASE", cause="LEFT", run=run, expires_ms=2**60)
     holds.add(reason=99, run=run)
     holds.add(reason="CHECKPOINT", run=run, first=2**40, last=2**40)  # No other is begun while one is under way.
 

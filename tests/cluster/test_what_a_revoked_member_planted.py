@@ -118,13 +118,13 @@ def test_pins_that_no_token_can_have_asked_for_end_with_the_revocation(labs):
     wait_for_step(labs, 3)
     wait_until(lambda: labs.request("a", "/v1/steps/3/pin?seconds=3600", b"").status == 200, "a pin")
     with hostile_leader(labs) as leader:
-        for reason, owner in ("PIN", "nobody"), ("PIN", "founder"), ("PIN", ""), ("UNPINNED", ""):
+        for reason, owner in ("LEASE", "nobody"), ("LEASE", "founder"), ("LEASE", ""), ("UNPINNED", ""):
             leader.config.retention.holds.add(reason=reason, owner=owner, run=leader.run.id, first=1, last=1,
                                               expires_ms=leader.config.retention.clock_ms + 20 * hour_ms)
         leader.commit()
     labs.operate("revoke", "lab", HOSTILE)
     retention = get_json(labs, "/v1/admin/config?current=1")["retention"]
-    pins = [hold for hold in retention["holds"] if hold.get("reason") in ("PIN", "UNPINNED")]
+    pins = [hold for hold in retention["holds"] if hold.get("reason") == "LEASE"]
     assert {hold["owner"] for hold in pins if "owner" in hold} == {"founder"}
     assert max(int(hold["expires_ms"]) for hold in pins) < int(retention["clock_ms"]) + 1.1 * hour_ms
     assert ("3", "founder") in [(hold.get("first"), hold.get("owner")) for hold in pins]
@@ -165,7 +165,7 @@ def test_invented_pins_take_none_of_a_true_tokens_places_and_no_pin_ends(labs):
     with hostile_leader(labs) as leader:
         retention = leader.config.retention
         for step in range(MOST_PINS):
-            retention.holds.add(reason="PIN", owner="founder", run=leader.run.id, first=step, last=step, copies=2,
+            retention.holds.add(reason="LEASE", owner="founder", run=leader.run.id, first=step, last=step, copies=2,
                                 expires_ms=retention.clock_ms + 3_600_000)
         leader.commit()
     labs.operate("revoke", "lab", HOSTILE)
@@ -173,7 +173,7 @@ def test_invented_pins_take_none_of_a_true_tokens_places_and_no_pin_ends(labs):
     with ThreadPoolExecutor(8) as clients:
         assert set(clients.map(pin, [0, *range(MOST_PINS + 2, last)])) == {200}
     assert (pin(1), pin(MOST_PINS)) == (429, 429)
-    assert steps_held(labs, "PIN")[:MOST_PINS] == list(range(MOST_PINS))
+    assert steps_held(labs, "LEASE")[:MOST_PINS] == list(range(MOST_PINS))
 
 
 def test_a_clock_that_was_set_near_its_overflow_starts_again(labs):

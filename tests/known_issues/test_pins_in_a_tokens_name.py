@@ -16,7 +16,7 @@ def test_invented_pins_of_a_true_token_end_with_the_revocation(tmp_path):
         with hostile_leader(labs) as leader:
             retention = leader.config.retention
             for step in range(MOST_PINS):
-                retention.holds.add(reason="PIN", owner="founder", run=leader.run.id, first=step, last=step, copies=2,
+                retention.holds.add(reason="LEASE", owner="founder", run=leader.run.id, first=step, last=step, copies=2,
                                     expires_ms=retention.clock_ms + 3_600_000)
             leader.commit()
         labs.operate("revoke", "lab", HOSTILE)

@@ -71,7 +71,7 @@ void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
   if (promised <= 0s) return;
   world_.timeline.trace("{}: promises step {} of {} for {:.1f} s", host.name(), step, of_run.run().name(),
                         seconds(promised));
-  promises_.push_back({of_run.selected, step, world_.timeline.now() + promised});
+  promises_.push_back({of_run.selected, step, world_.timeline.now() + promised, world_.timeline.now()});
 }
 
 bool StorageReferee::waits_for_room() const {
@@ -96,7 +96,7 @@ void StorageReferee::note_ended_uploads(const pb::ClusterConfig& next) {
 void StorageReferee::check_config(const PoolView& view) {
   note_ended_uploads(*view.config);
   const bool has_new_revocation = revocations_in(*view.config) != revocations_in(*config_);
-  config_ = view.config;
+  const std::shared_ptr<const pb::ClusterConfig> earlier = std::exchange(config_, view.config);
   const Instant now = world_.timeline.now();
   if (disks_ == Disks::freed && now > freed_at_ + kTimeToLearnOfRoom &&
       steps_of_all_runs() > steps_when_freed_ + kStepsInFlight) {
@@ -106,14 +106,16 @@ void StorageReferee::check_config(const PoolView& view) {
   }
   std::erase_if(promises_, [&](const Promise& promise) { return promise.until <= now; });
   std::erase_if(pins_, [&](const auto& entry) { return entry.second.until <= now; });
-  const auto check_held = [&](const Promise& promise, const char* why) {
+  const auto check_held = [&](const Promise& promise, const char* why, bool may_be_evicted) {
     const RunRecord& run = *runs_.find(promise.run);
-    require(!runs_.is_wanted(run, promise.step) || is_held(*config_, promise.run, {promise.step}),
+    const bool is_evicted = may_be_evicted && is_leased(config_->retention(), promise.run, {promise.step});
+    require(!runs_.is_wanted(run, promise.step) || is_held(*config_, promise.run, {promise.step}) || is_evicted,
             "step {} of {} is let go {:.1f} s before its {} ends", promise.step, run.name(),
             seconds(promise.until - now), why);
   };
-  for (const Promise& promise : promises_) check_held(promise, "promised time");
-  for (const auto& entry : pins_) check_held(entry.second, "pin");
+  for (const Promise& promise : promises_) check_held(promise, "promised time", was_short_of_room(promise.asked));
+  for (const auto& entry : pins_) check_held(entry.second, "pin", false);
+  check_leases(*earlier);
   for (const RunRecord& run : runs_) {
     if (run.has_started() && run.job.run.keep_every() > 0) check_kept_list(run);
   }
@@ -122,6 +124,37 @@ void StorageReferee::check_config(const PoolView& view) {
   }
   for (const pb::Alert& alert : config_->alerts()) {
     if (checked_alerts_.insert(alert.text()).second) check_loss_alert(alert);
+  }
+}
+
+void StorageReferee::check_leases(const pb::ClusterConfig& earlier) {
+  const pb::Retention& retention = config_->retention();
+  for (const pb::Hold& lease : earlier.retention().holds()) {
+    const RunRecord* run = runs_.find(lease.run());
+    // A pin can be released, and a clock that is set back shortens the numbers but not the terms.
+    if (lease.reason() != pb::Hold::LEASE || !lease.owner().empty() || lease.expires_ms() <= retention.clock_ms() ||
+        retention.clock_ms() < earlier.retention().clock_ms() || !run)
+      continue;
+    require(!runs_.is_wanted(*run, lease.first()) || is_leased(retention, run->id(), {lease.first()}),
+            "the lease on step {} of {} is cut short", lease.first(), run->name());
+  }
+  const bool does_a_run_wait = has_alert(0, "the run waits for room");
+  for (const pb::Hold& lease : retention.holds()) {
+    if (lease.reason() != pb::Hold::LEASE) continue;
+    const bool is_a_pins = !lease.owner().empty() || (lease.cause() == pb::Hold::LEFT && !lease.charged_to().empty());
+    require(!is_a_pins || lease.state() == pb::Hold::STORED, "the pin of step {} is evicted", lease.first());
+    if (lease.state() == pb::Hold::RETURNING) world_.timeline.count("referee", "(sim) an evicted step is restored");
+    const pb::Run& active = active_run(*config_);
+    const RunRecord* run = runs_.find(active.id());
+    const bool has_steps_left =
+        run && active.state() == pb::Run::RUNNING && !active.hidden() && !active.has_last_step();
+    require(!does_a_run_wait || !has_steps_left || is_a_pins || lease.state() == pb::Hold::EVICTED,
+            "the run waits for room while step {} stays for a reader", lease.first());
+  }
+  for (const pb::Run& listed : config_->runs()) {
+    const bool is_endless = !listed.hidden() && !listed.has_last_step() && listed.state() == pb::Run::RUNNING;
+    const pb::Slots* slots = find_slots(retention, listed.id());
+    require(!is_endless || (slots && slots->claim().replay_bytes() > 0), "{} has no claim", listed.name());
   }
 }
 
@@ -247,7 +280,8 @@ std::vector<StorageReferee::Owed> StorageReferee::recent_steps() {
   }
   if (!promises_.empty()) {
     const Promise& promise = world_.timeline.chance.among(promises_);
-    if (now < promise.until) add(*runs_.find(promise.run), promise.step, "promised");
+    if (now < promise.until && !was_short_of_room(promise.asked))
+      add(*runs_.find(promise.run), promise.step, "promised");
   }
   return owed;
 }

@@ -9,7 +9,10 @@
 // - An alert calls a step lost only if damage has really taken it, and kept only if it is a k-th step.
 // - A pin is confirmed only when its step is on two machines.
 // - A k-th step is dropped only for lack of room, evenly, and with an alert.
-// - A recent step stays for as long as a server has promised it to a client.
+// - A step that a server has promised to a client stays leased for that long, and stored unless disks are short of
+// room.
+// - No lease is cut short, and no pin is evicted. While a run waits for room, nothing else stays for readers.
+// - A run that advances has a claim.
 #pragma once
 
 #include <map>
@@ -96,6 +99,7 @@ class StorageReferee {
   void note_ended_uploads(const pb::ClusterConfig& next);
   void check_kept_list(const RunRecord& run);
   void check_confirmed_pins(Autopsy& disks);
+  void check_leases(const pb::ClusterConfig& earlier);
   void check_loss_alert(const pb::Alert& alert);
   bool can_be_recomputed(Autopsy& disks, RunRecord& run);
   bool is_excused(const Owed& owed);

@@ -3,6 +3,8 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
+#include "cluster/catalog/holds.h"
+
 namespace driftwell {
 namespace {
 
@@ -64,6 +66,32 @@ TEST(Upgrade, AReplayThatHadThePoolBecomesASideRun) {
   replay.mutable_replay()->set_run(1);
   config = upgrade_config(config, {});
   EXPECT_GT(config.runs(0).share(), 0);
+}
+
+TEST(Upgrade, TurnsPinsNoticeAndOwedStepsIntoLeases) {
+  pb::ClusterConfig config;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(R"(
+      runs { id: 1 suspended_at: 101 }
+      retention {
+        lease_ms: 45000
+        holds { reason: LEASE run: 1 first: 10 last: 10 owner: "ada" expires_ms: 9 }
+        holds { reason: LEGACY_UNPINNED run: 1 first: 20 last: 20 expires_ms: 9 }
+        holds { reason: LEGACY_UNPINNED run: 1 first: 25 last: 25 charged_to: "ada" expires_ms: 9 }
+        holds { reason: RECENT run: 1 first: 90 last: 100 expires_ms: 9 }
+        legacy_owed { reason: LEASE run: 1 first: 30 last: 30 charged_to: "ada" expires_ms: 9 }
+        legacy_owed { reason: KEPT run: 1 first: 40 last: 48 stride: 4 expires_ms: 9 }
+        legacy_owed { reason: RECENT run: 1 first: 80 last: 89 expires_ms: 9 }
+      })",
+                                                            &config));
+  config = upgrade_config(upgrade_config(config, {}), {});
+  for (uint64_t step = 1; step <= 100; ++step) {
+    const bool was_held = step == 10 || step == 20 || step == 25 || step >= 90;
+    const bool was_owed = step == 30 || step == 40 || step == 44 || step == 48 || step >= 80;
+    EXPECT_EQ(is_held(config, 1, {step}), was_held) << step;
+    EXPECT_EQ(is_leased(config.retention(), 1, {step}), was_held || was_owed) << step;
+  }
+  EXPECT_EQ(std::ranges::count(config.retention().holds(), Rank::pinned, rank_of), 2);
+  EXPECT_EQ(oldest_recent_step(config, 1), Step{90});
 }
 
 }  // namespace

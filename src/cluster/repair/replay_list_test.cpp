@@ -11,6 +11,7 @@
 #include "cluster/repair/replay_requests.h"
 #include "cluster/repair/replay_review.h"
 #include "cluster/repair/test_pool.h"
+#include "cluster/retention/leases.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/room.h"
@@ -88,7 +89,7 @@ class ReplayListTest : public testing::Test {
   }
 
   // What a server sends while a query waits for a step of the second run.
-  pb::Reply ask_for_owed(uint64_t step, const std::string& to_pin_for = "") {
+  pb::Reply ask_for_evicted(uint64_t step, const std::string& to_pin_for = "") {
     pb::Command command;
     command.set_run(kSecond);
     pb::Command::Pin& pin = *command.mutable_replay()->mutable_pin();
@@ -107,6 +108,25 @@ class ReplayListTest : public testing::Test {
     LossReport report = review_lost_steps(amend, inputs(), {*unreadable, silent});
     *config.mutable_retention()->mutable_losses() = report.losses;
     return report;
+  }
+
+  // As inventories would: a step that has been recomputed is found in its run.
+  void find_restored_steps() {
+    std::map<RunStep, size_t> copies;
+    for (const pb::Run& run : config.runs()) {
+      for (const uint64_t step : run.replay().lost_steps()) {
+        if (has_recomputed(config, histories, run, {step})) copies[{run.replay().restores(), {step}}] = 2;
+      }
+    }
+    take_inventory(copies);
+  }
+  bool comes_back(uint64_t step, int seconds) {
+    for (; seconds > 0 && !is_held(config, kSecond, {step}); --seconds) {
+      ask_for_evicted(step);
+      pass_seconds(1);
+      find_restored_steps();
+    }
+    return is_held(config, kSecond, {step});
   }
 
   void keep(const std::vector<uint64_t>& kept) {
@@ -179,17 +199,18 @@ TEST_F(ReplayListTest, AReplayThatLacksMemoryWaitsUntilTheRunGivesUpItsOwn) {
   EXPECT_TRUE(choose().shares.contains(last_id));
 }
 
-TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore) {
+TEST_F(ReplayListTest, EvictedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(100);
   const uint64_t newest = histories[kSecond].newest().step();
-  const auto is_back = [&](uint64_t step) { return run_storing(config, config.runs(1), {step}).has_replay(); };
+  const auto is_back = [&](uint64_t step) { return is_held(config, kSecond, {step}); };
   std::set<uint64_t> wanted{newest - 4, newest - 8, newest - 12, newest - 16};
   steps.clear();
   int seconds = 0;
   for (; !wanted.empty() && seconds < 300; ++seconds) {
-    for (const uint64_t step : wanted) ask_for_owed(step);
+    for (const uint64_t step : wanted) ask_for_evicted(step);
     pass_seconds(1);
+    find_restored_steps();
     std::erase_if(wanted, is_back);
     const auto is_computing = [](const pb::Run& run) {
       return run.has_replay() && run.replay().stage() == pb::Replay::COMPUTING;
@@ -202,95 +223,110 @@ TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore
   EXPECT_EQ(config.runs_size(), 2);
 }
 
-TEST_F(ReplayListTest, AnOwedStepThatIsWantedForAPinDoesNotQueueWithVisitors) {
+TEST_F(ReplayListTest, AnEvictedStepThatIsWantedForAPinDoesNotQueueWithVisitors) {
   disks = {.usable_bytes = 1000 * bytes_of_a_step(0, 2), .used_share = 0.6, .tight = true, .fullest_share = 0.849};
   pass_seconds(100);
   const uint64_t newest = histories[kSecond].newest().step();
-  for (uint64_t back = 4; back <= 16; back += 4) ask_for_owed(newest - back);
-  EXPECT_EQ(ask_for_owed(newest - 10).outcome(), pb::Reply::REFUSED);
-  EXPECT_EQ(ask_for_owed(newest - 10, "ada").outcome(), pb::Reply::DONE);
+  for (uint64_t back = 4; back <= 16; back += 4) ask_for_evicted(newest - back);
+  EXPECT_EQ(ask_for_evicted(newest - 10).outcome(), pb::Reply::REFUSED);
+  EXPECT_EQ(ask_for_evicted(newest - 10, "ada").outcome(), pb::Reply::DONE);
 }
 
-TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsLost) {
-  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.72, .tight = true};
-  disks.fullest_share = 0.8;  // So no waypoint shortens the replay.
+TEST_F(ReplayListTest, TheReplayOfAnEvictedStepStoresOneStepAndBeginsAgainIfThatIsLost) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
   pass_seconds(100);
-  const Step owed{histories[kSecond].newest().step() - 30};
-  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
-  const RunId id = find_replay(config, kSecond, owed)->id();
+  const Step evicted{histories[kSecond].newest().step() - 30};
+  ASSERT_EQ(ask_for_evicted(evicted.value).outcome(), pb::Reply::DONE);
+  const RunId id = find_restoring_replay(config, kSecond, evicted)->id();
   pass_seconds(15);
   EXPECT_FALSE(is_held(config, id, {find_run(config, id)->first_step()}));
+  EXPECT_FALSE(is_held(config, kSecond, evicted)) << "no query may read it yet";
+  EXPECT_NEAR(share_of_the_active_run(), 0.9, 1e-9);
 
   unreadable->insert({id, {histories[id].newest().step()}});
   take_inventory();
-  ASSERT_NE(find_replay(config, kSecond, owed), nullptr);
-  EXPECT_NE(find_replay(config, kSecond, owed)->id(), id);
+  ASSERT_NE(find_restoring_replay(config, kSecond, evicted), nullptr);
+  EXPECT_NE(find_restoring_replay(config, kSecond, evicted)->id(), id);
+  EXPECT_TRUE(comes_back(evicted.value, 60));
+}
+
+TEST_F(ReplayListTest, EvictedStepsOfOneStretchShareAReplayAndOtherStretchesAdvanceBesideIt) {
+  disks = {.usable_bytes = 1000 * bytes_of_a_step(0, 2), .used_share = 0.61, .tight = true};
+  pass_seconds(100);
+  const uint64_t newest = histories[kSecond].newest().step();
+  for (const uint64_t step : {newest - 30, newest - 20, uint64_t{40}}) {
+    add_evicted_lease(*config.mutable_retention(), kSecond, {{step}, {step}}, clock_ms + 5000);
+    ASSERT_EQ(ask_for_evicted(step).outcome(), pb::Reply::DONE);
+  }
+  EXPECT_THAT(find_restoring_replay(config, kSecond, {newest - 30})->replay().lost_steps(),
+              testing::ElementsAre(newest - 20, newest - 30));
+  pass_seconds(20);
+  EXPECT_GT(steps[find_restoring_replay(config, kSecond, {40})->id()], 1);
+  EXPECT_GT(steps[find_restoring_replay(config, kSecond, {newest - 30})->id()], 1);
+}
+
+TEST_F(ReplayListTest, NoRunGivesUpItsMemoryForAnEvictedStep) {
+  disks = {.usable_bytes = 1000 * bytes_of_a_step(0, 2), .used_share = 0.61, .tight = true};
+  pass_seconds(100);
+  ASSERT_EQ(ask_for_evicted(histories[kSecond].newest().step() - 9).outcome(), pb::Reply::DONE);
+  erase_holds(*config.mutable_retention(), [](const pb::Hold& hold) { return hold.reason() == pb::Hold::BRANCH; });
+  pb::Commit commit = histories[kSecond].newest();
+  commit.mutable_tally()->set_count(100);
+  (histories[kSecond] = {}).add(commit);
+  const SideChoice choice =
+      choose_side_runs(config, histories, {}, [](uint64_t count) { return count > 150 ? "too many" : ""; });
+  EXPECT_TRUE(choice.lacks_memory);
+  EXPECT_FALSE(choice.crowds_out_replays);
 }
 
 TEST_F(ReplayListTest, AReplayStartsFromARecentStepThatStaysOnlyForItsPromise) {
   const uint64_t last = histories[kSecond].newest().step() - 20;
   slots_of(*config.mutable_retention(), config.runs(1)).set_oldest_recent(last + 20);
   pb::Hold& promised = *config.mutable_retention()->add_holds();
-  promised = hold_on_steps(pb::Hold::RECENT, kSecond, {{last - 10}, {last}}, 0);
-  promised.set_expires_ms(clock_ms + 20'000);
-  erase_holds(*config.mutable_retention(), is_waypoint);
+  promised = lease_left_on(kSecond, {{last - 10}, {last}}, 0, clock_ms + 20'000);
+  promised.set_cause(pb::Hold::SHOWN);
   EXPECT_EQ(route_to(inputs(), config.runs(1), {last + 2}, Sources::any)->from.value, last);
 }
 
-TEST_F(ReplayListTest, AnOwedStepComesBackIfTheDisksReportRoomForIt) {
+TEST_F(ReplayListTest, AnEvictedStepComesBackIfTheDisksReportRoomForIt) {
   pass_seconds(100);
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
-  disks.fullest_share = 0.8;  // So the step is no waypoint.
   pass_seconds(100);
-  const Step owed{histories[kSecond].newest().step() - 5};
+  const uint64_t evicted = histories[kSecond].newest().step() - 5;
   disks.usable_bytes = 3 * bytes_of_a_step(0, 2);
-  EXPECT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::REFUSED);
-  disks.usable_bytes = 4 * bytes_of_a_step(0, 2);
+  EXPECT_EQ(ask_for_evicted(evicted).outcome(), pb::Reply::REFUSED);
+  disks.usable_bytes = 5 * bytes_of_a_step(0, 2);
   disks.used_share = 0.45;
-  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
-  const auto is_back = [&] { return run_storing(config, config.runs(1), owed).has_replay(); };
-  for (int seconds = 0; seconds < 30 && !is_back(); ++seconds) pass_seconds(1);
-  EXPECT_TRUE(is_back());
+  ASSERT_EQ(ask_for_evicted(evicted).outcome(), pb::Reply::DONE);
+  EXPECT_TRUE(comes_back(evicted, 30));
 }
 
-TEST_F(ReplayListTest, TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt) {
-  pass_seconds(100);
-  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.75, .tight = true};
-  pass_seconds(100);
-  const uint64_t owed = histories[kSecond].newest().step() - 5;
-  const auto makes_way = [&] { return PoolRoom(config.retention(), inputs()).must_runs_make_way(kSecond); };
-  EXPECT_FALSE(makes_way());
-  disks = {.usable_bytes = 3 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
-  EXPECT_EQ(ask_for_owed(owed).outcome(), pb::Reply::DONE);
-  EXPECT_TRUE(makes_way());
-}
-
-TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom) {
+TEST_F(ReplayListTest, TheReplayOfAnEvictedStepEndsWhenARunWaitsForRoom) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(100);
-  const Step owed{histories[kSecond].newest().step() - 30};
-  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
+  const Step evicted{histories[kSecond].newest().step() - 30};
+  ASSERT_EQ(ask_for_evicted(evicted.value).outcome(), pb::Reply::DONE);
+  pass_seconds(1);
+  EXPECT_NE(find_restoring_replay(config, kSecond, evicted), nullptr);
   disks.full = true;
-  disks.full_for = std::chrono::seconds(2);
-  pass_seconds(1);
-  EXPECT_NE(find_replay(config, kSecond, owed), nullptr);
-  disks.full_for = std::chrono::seconds(6);
-  pass_seconds(1);
-  EXPECT_EQ(find_replay(config, kSecond, owed), nullptr);
-  EXPECT_TRUE(is_leased(config.retention(), kSecond, owed));
+  pass_seconds(2);
+  EXPECT_EQ(find_restoring_replay(config, kSecond, evicted), nullptr);
+  EXPECT_TRUE(is_leased(config.retention(), kSecond, evicted));
+  EXPECT_EQ(ask_for_evicted(evicted.value).outcome(), pb::Reply::REFUSED);
 }
 
-TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
+TEST_F(ReplayListTest, TheLongReplayOfAnEvictedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(2000);
   const uint64_t newest = histories[kSecond].newest().step();
-  EXPECT_EQ(ask_for_owed(newest - 1000).outcome(), pb::Reply::DONE);
-  EXPECT_EQ(ask_for_owed(newest - 500).outcome(), pb::Reply::REFUSED);
-  EXPECT_EQ(ask_for_owed(newest - 5).outcome(), pb::Reply::DONE);
-  config.mutable_retention()->clear_owed();
+  EXPECT_EQ(ask_for_evicted(newest - 1000).outcome(), pb::Reply::DONE);
+  EXPECT_EQ(ask_for_evicted(newest - 500).outcome(), pb::Reply::REFUSED);
+  EXPECT_EQ(ask_for_evicted(newest - 5).outcome(), pb::Reply::DONE);
+  erase_holds(*config.mutable_retention(), is_lease);
+  slots_of(*config.mutable_retention(), config.runs(1)).clear_oldest_shown();
   pass_seconds(2);
   EXPECT_EQ(config.runs_size(), 2);
-  EXPECT_EQ(ask_for_owed(newest - 1000).outcome(), pb::Reply::REFUSED);
+  EXPECT_EQ(ask_for_evicted(newest - 1000).outcome(), pb::Reply::REFUSED);
 }
 
 TEST_F(ReplayListTest, WaitingForAReplayCountsAsAPin) {
@@ -432,7 +468,7 @@ TEST_F(ReplayListTest, AStepTakesOnePlaceOfATokenThroughAnyNumberOfRuns) {
   EXPECT_THAT(ask(0, "ada", kSecond).message(), HasSubstr("which is the most"));
 }
 
-TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
+TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndStayLeased) {
   for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step) {
     ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
     while (!is_ready(step)) pass_seconds(1);
@@ -440,7 +476,7 @@ TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
     release.set_owner("ada");
     remove_pins(*config.mutable_retention(), inputs(), 0, release);
     for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
-      if (hold.reason() == pb::Hold::UNPINNED)
+      if (is_lease(hold) && hold.cause() == pb::Hold::LEFT)
         hold.set_expires_ms(hold.expires_ms() + 1'000'000);  // Steps are slow here.
     }
   }
@@ -561,7 +597,7 @@ TEST_F(ReplayListTest, AStepThatIsLostBeforeItsPinIsConfirmedIsRestored) {
 
 TEST_F(ReplayListTest, ALostStepIsRestoredForAVisitorButNotForItsOwnSake) {
   *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {20}, 2);
-  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::UNPINNED, kFirst, {22}, 2);
+  *config.mutable_retention()->add_holds() = lease_left_on(kFirst, {{22}, {22}}, 2, UINT64_MAX);
   (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::LEASE, kFirst, {24}, 2)).set_charged_to("ada");
   *unreadable = {{kFirst, {20}}, {kFirst, {22}}, {kFirst, {24}}};
   take_inventory();
@@ -886,15 +922,14 @@ TEST_F(ReplayListTest, AClientsReplayHasItsStepRestoredIfTheOtherSideIsFarOff) {
   EXPECT_TRUE(is_ready(20));
 }
 
-TEST_F(ReplayListTest, AnOwedStepComesFromTheOtherSideOfASpoiledOneHoweverFarOffThatIs) {
-  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.72, .tight = true};
+TEST_F(ReplayListTest, AnEvictedStepWithoutItsCommitComesFromTheOtherSideOfASpoiledOneHoweverFarOffThatIs) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
   pass_seconds(100);
   *slots_of(*config.mutable_retention(), *find_run(config, kSecond)).add_unsigned_schedules() =
       hold_on_step(pb::Hold::KEPT, kSecond, {150}, 2);
   spoiled = {5};
-  (*config.mutable_retention()->add_owed() = hold_on_step(pb::Hold::LEASE, kSecond, {20}, 0))
-      .set_expires_ms(UINT64_MAX);
-  ASSERT_EQ(ask_for_owed(20).outcome(), pb::Reply::DONE);
+  add_evicted_lease(*config.mutable_retention(), kSecond, {{20}, {20}}, UINT64_MAX).set_may_lack_commits(true);
+  ASSERT_EQ(ask_for_evicted(20).outcome(), pb::Reply::DONE);
   for (int i = 0; i < 3000; ++i) {
     pass_seconds(1);
     ASSERT_NE(find_replay(config, kSecond, {20}), nullptr);

@@ -7,6 +7,8 @@
 #include "cluster/catalog/upgrade.h"
 #include "cluster/retention/admission.h"
 #include "cluster/retention/floor.h"
+#include "cluster/retention/invariants.h"
+#include "cluster/retention/leases.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/room.h"
@@ -45,7 +47,9 @@ class RetentionPolicyTest : public testing::Test {
       commit.mutable_tally()->set_count(particles);
       histories[kRun].add(commit);
       report_disks();
+      const pb::Retention before = config.retention();
       review_holds(*config.mutable_retention(), inputs());
+      ASSERT_EQ(broken_invariant(before, config.retention(), inputs()), "") << step;
     }
   }
 
@@ -90,6 +94,10 @@ class RetentionPolicyTest : public testing::Test {
   bool is_promised(uint64_t step) const {
     return is_held(config, kRun, {step}) || is_leased(config.retention(), kRun, {step});
   }
+  uint64_t count_evicted() const {
+    return evicted_steps(config.retention(), kRun).size() +
+           std::ranges::count_if(config.retention().holds(), &pb::Hold::may_lack_commits);
+  }
   std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
 
   pb::ClusterConfig config;
@@ -133,35 +141,23 @@ TEST_F(RetentionPolicyTest, OverTenThousandStepsAreKeptIfEveryMemberHasTheMemory
   }
 }
 
-TEST_F(RetentionPolicyTest, AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom) {
-  constexpr uint64_t kStepsASecond = 20;
+TEST_F(RetentionPolicyTest, AsManyRecentStepsAreStoredAsFit) {
   start(0, 0);
-  set_room_for_steps(28);
+  set_room_for_steps(16);
   disks_report = true;
-  for (uint64_t now = 0; now < 90 * kStepsASecond; ++now) {
-    pb::Commit commit;
-    commit.set_step(now);
-    commit.set_interval_s(1.0 / kStepsASecond);
-    commit.mutable_tally()->set_count(particles);
-    histories[kRun].add(commit);
-    RetentionInputs given = inputs();
-    given.clock_ms = 1000 * now / kStepsASecond;
-    given.oldest_shown = {now - std::min(now, 45 * kStepsASecond)};
-    review_holds(*config.mutable_retention(), given);
-    if (now % 50 != 0) continue;
-    report_disks();
-    ASSERT_LE(disks.used_share, kReadersShare);
-    for (uint64_t step = now - std::min(now, 35 * kStepsASecond), gap = 0; step <= now; ++step) {
-      gap = is_held(config, kRun, {step}) ? 0 : gap + 1;
-      ASSERT_LE(gap, 8 * kStepsASecond) << step << " at " << now;
-    }
+  for (uint64_t now = 50; now < 200; ++now) {
+    commit_up_to(now);
+    ASSERT_LE(disks.used_share, kTightShare);
+    for (uint64_t step = now - 44; step <= now; ++step) ASSERT_TRUE(is_promised(step)) << step << " at " << now;
+    ASSERT_TRUE(is_held(config, kRun, {now - 20}));
+    ASSERT_FALSE(is_held(config, kRun, {now - 44}));
   }
 }
 
 // The largest run that `submit` accepts. Its logs keep the disks two thirds full, until something takes their room.
-class WaypointTest : public RetentionPolicyTest {
+class LargestRunTest : public RetentionPolicyTest {
  protected:
-  WaypointTest() {
+  LargestRunTest() {
     start(0, 0);
     config.mutable_runs(0)->set_model("plummer");
     config.mutable_runs(0)->set_last_step(1999);
@@ -197,24 +193,10 @@ class WaypointTest : public RetentionPolicyTest {
     return longest * step_ms;
   }
 
-  auto count_waypoints() const { return std::ranges::count_if(config.retention().holds(), is_waypoint); }
-
   uint64_t step_ms = 100;
 };
 
-class WaypointsAtEachPace : public WaypointTest, public testing::WithParamInterface<uint64_t> {};
-
-TEST_P(WaypointsAtEachPace, EveryShownStepLiesSecondsFromAStoredOne) {
-  step_ms = GetParam();
-  for (int round = 0; round < 30; ++round) {
-    pass_seconds(3);
-    ASSERT_LE(longest_way_ms(), 6000) << round;
-    ASSERT_LE(count_waypoints(), 3);
-  }
-}
-INSTANTIATE_TEST_SUITE_P(Milliseconds, WaypointsAtEachPace, testing::Values(50, 300, 1000));
-
-TEST_F(WaypointTest, BriefPinsLeaveTheRoomOfTheReplayBesideTheServersMetadata) {
+TEST_F(LargestRunTest, LeasesLeaveTheRoomOfTheReplayBesideTheServersMetadata) {
   pass_seconds(1);
   for (int server = 0; server < 3; ++server) config.add_members();
   for (uint64_t steps = 8; steps < 16; ++steps) {
@@ -226,24 +208,70 @@ TEST_F(WaypointTest, BriefPinsLeaveTheRoomOfTheReplayBesideTheServersMetadata) {
   }
 }
 
-TEST_F(WaypointTest, ASlowRunKeepsAllOfItsRecentSteps) {
+TEST_F(LargestRunTest, ASlowRunKeepsAllOfItsRecentSteps) {
   step_ms = 3000;
   pass_seconds(120);
   EXPECT_EQ(longest_way_ms(), 0);
 }
 
-TEST_F(WaypointTest, TheyGiveWayWhileAServerIsAwayOrTheDisksAreFull) {
-  for (disks.servers = 0; disks.servers < 5; ++disks.servers) config.add_members();
-  disks.usable_bytes = disks.usable_bytes * 6 / 5;  // For the servers' metadata.
-  pass_seconds(40);
-  EXPECT_EQ(count_waypoints(), 3);
-  disks.servers = 4;
-  pass_seconds(1);
-  EXPECT_EQ(count_waypoints(), 1);
+TEST_F(LargestRunTest, AFastRunStoresNoStepForReadersWhoAreNotThere) {
+  pass_seconds(100);
+  for (uint64_t step = 1; step < 980; ++step) EXPECT_FALSE(is_held(config, kRun, {step})) << step;
+  for (uint64_t step = 550; step < 1000; ++step) EXPECT_TRUE(is_promised(step)) << step;
+}
+
+TEST_F(LargestRunTest, TheStepsOfLatestStayInItsClaim) {
+  for (uint64_t now = 12; now <= 120; now += 12) {
+    commit_up_to(now);
+    ASSERT_TRUE(name(now, ""));
+  }
+  commit_up_to(130);
+  for (const uint64_t step : {96, 108, 120}) EXPECT_TRUE(is_held(config, kRun, {step})) << step;
+  EXPECT_FALSE(is_held(config, kRun, {84}));
+  EXPECT_TRUE(is_promised(84));
+}
+
+TEST_F(RetentionPolicyTest, ARunThatWaitsForRoomEvictsEveryLeaseButThePins) {
+  start(0, 0);
+  commit_up_to(40);
+  ASSERT_TRUE(pin(10, "ada") && read(20, "grace") && read(30, ""));
+  disks.tight = disks.crowded = disks.full = true;
+  commit_up_to(41);
+  for (uint64_t step = 1; step <= 40; ++step) {
+    EXPECT_EQ(is_held(config, kRun, {step}), step == 10) << step;
+    EXPECT_TRUE(is_promised(step));
+  }
+}
+
+TEST_F(RetentionPolicyTest, EachInvariantIsChecked) {
+  start(0, 0);
+  commit_up_to(40);
+  ASSERT_TRUE(pin(10, "ada") && read(20, "grace"));
+  const auto broken_by = [&](const std::function<void(pb::Retention&)>& change) {
+    pb::Retention after = config.retention();
+    change(after);
+    return broken_invariant(config.retention(), after, inputs());
+  };
+  EXPECT_EQ(broken_by([](pb::Retention& after) { after.mutable_holds(1)->set_state(pb::Hold::EVICTED); }), "");
+  EXPECT_EQ(broken_by([](pb::Retention& after) { after.mutable_holds(0)->clear_owner(); }), "a pin is given up");
+  EXPECT_EQ(broken_by([](pb::Retention& after) { after.mutable_holds()->RemoveLast(); }), "a lease is cut short");
+  EXPECT_EQ(broken_by([](pb::Retention& after) { after.mutable_slots(0)->clear_claim(); }), "a run has no claim");
+  EXPECT_EQ(broken_by([](pb::Retention& after) { after.mutable_slots(0)->set_oldest_recent(39); }),
+            "a recent step is given up before its time");
   disks.full = true;
-  pass_seconds(1);
-  EXPECT_EQ(count_waypoints(), 0);
-  for (uint64_t step = 0; step < 420; ++step) EXPECT_TRUE(is_promised(step)) << step;
+  EXPECT_EQ(broken_by([](pb::Retention&) {}), "a run waits for a reader");
+}
+
+TEST_F(RetentionPolicyTest, TheCommitsOfEvictedStepsStay) {
+  start(0, 0);
+  commit_up_to(40);
+  ASSERT_TRUE(ask(33, 3600, "", "ada"));
+  config.mutable_retention()->mutable_holds(0)->set_expires_ms(UINT64_MAX);
+  config.mutable_retention()->mutable_holds(0)->set_state(pb::Hold::EVICTED);
+  commit_up_to(12'000);
+  thin_history(histories[kRun], config, kRun);
+  EXPECT_NE(histories[kRun].find({33}), nullptr);
+  EXPECT_EQ(histories[kRun].find({35}), nullptr);
 }
 
 TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {
@@ -296,23 +324,23 @@ TEST_F(RetentionPolicyTest, TheHistoryIsBoundedEvenIfNoCheckpointIsEverCompleted
   EXPECT_LT(histories[kRun].since({}).size(), 5200);
 }
 
-TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRunOut) {
+TEST_F(RetentionPolicyTest, TightDisksEvictTheRecentStepsAtOnce) {
   start(0, 0);
   commit_up_to(100);
   EXPECT_EQ(oldest_recent_step(config, kRun), Step{56});
   disks.tight = true;
+  commit_up_to(101);
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{100});  // One second is for a lease to arrive.
   commit_up_to(144);
-  EXPECT_TRUE(is_held(config, kRun, {100}));
-  EXPECT_FALSE(is_held(config, kRun, {120}));
+  EXPECT_TRUE(is_promised(100));
   commit_up_to(150);
-  EXPECT_FALSE(is_held(config, kRun, {100}));
-  EXPECT_EQ(oldest_recent_step(config, kRun), Step{149});  // One second is for a pin to arrive.
+  EXPECT_FALSE(is_promised(100));
 }
 
-TEST_F(RetentionPolicyTest, RecentStepsThatDoNotFitAreOwedForTheirTime) {
+TEST_F(RetentionPolicyTest, RecentStepsThatDoNotFitAreLeasedForTheirTime) {
   start(0, 0);
   commit_up_to(100);
-  EXPECT_EQ(config.retention().owed_size(), 0);
+  EXPECT_EQ(count_evicted(), 0);
   disks.tight = true;
   for (uint64_t now = 101; now <= 300; ++now) {
     disks.tight = now < 200;
@@ -320,7 +348,7 @@ TEST_F(RetentionPolicyTest, RecentStepsThatDoNotFitAreOwedForTheirTime) {
     for (uint64_t step = now - 44; step <= now; ++step) ASSERT_TRUE(is_promised(step)) << step << " at " << now;
     ASSERT_FALSE(is_promised(now - 50));
   }
-  EXPECT_EQ(config.retention().owed_size(), 0);
+  EXPECT_EQ(count_evicted(), 0);
 }
 
 TEST_F(RetentionPolicyTest, RecentStepsThatWerePromisedWhileTheRunWasSuspendedStayWhenItResumes) {
@@ -335,10 +363,10 @@ TEST_F(RetentionPolicyTest, RecentStepsThatWerePromisedWhileTheRunWasSuspendedSt
   EXPECT_FALSE(is_held(config, kRun, {60}));
 }
 
-TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor) {
+TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsLeasedForAsLongAsItMayBeAskedFor) {
   start(0, 0);
   commit_up_to(100);
-  owe_steps_that_absent_servers_show(*config.mutable_retention(), inputs(), config.runs(0).id());
+  lease_steps_that_absent_servers_show(*config.mutable_retention(), inputs(), config.runs(0).id());
   commit_up_to(150);
   EXPECT_TRUE(is_promised(99) && is_promised(100));
   commit_up_to(160);
@@ -375,7 +403,7 @@ TEST_F(RetentionPolicyTest, TheFirstPromisesOfAFastRunAndItsKeptStepsCrowdNoDisk
     given.oldest_shown = {};
     review_holds(*config.mutable_retention(), given);
   }
-  EXPECT_LE(steps_on_disk(), kReadersShare * 43 - kMinServedSteps);
+  EXPECT_LE(steps_on_disk(), kReadersShare * 43 - kClaimedStepsForLatest);
 }
 
 TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
@@ -384,7 +412,7 @@ TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
   disks_report = true;
   for (uint64_t now = 12; now <= 300; now += 12) {
     commit_up_to(now);
-    ASSERT_TRUE(name(now, "") && find_pin(config.retention(), kRun, {now}, ""));
+    ASSERT_TRUE(name(now, "") && is_readable(*find_pin(config.retention(), kRun, {now}, "")));
     if (now < 60) continue;
     EXPECT_TRUE(is_held(config, kRun, {now - 12}));
     EXPECT_FALSE(is_held(config, kRun, {now - 24}));
@@ -398,7 +426,7 @@ TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
   disks.tight = disks_report = true;
   commit_up_to(50);
   EXPECT_TRUE(name(50, "") && is_leased(config.retention(), kRun, {50}));
-  EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
+  EXPECT_TRUE(is_evicted(*find_pin(config.retention(), kRun, {50}, "")));
 
   const auto can_recompute = [&](double stored_steps) {
     disks.used_share = stored_steps * bytes_of_steps(1) / static_cast<double>(disks.usable_bytes);
@@ -465,7 +493,7 @@ TEST_F(RetentionPolicyTest, EveryKeptStepThatAStatusHasListedIsPromisedForItsTim
       if (now - then > 44 && now - then < 60) continue;
       ASSERT_EQ(is_promised(step), now - then <= 44) << step << " at " << now;
     }
-    ASSERT_LT(config.retention().owed_size(), 16);
+    ASSERT_LT(count_evicted(), 16);
   }
 }
 
@@ -822,6 +850,26 @@ TEST_F(AdmissionTest, ANewRunDoesNotGetTheRoomInWhichAnotherRecomputesItsSteps) 
   EXPECT_TRUE(admits(from_a_file(1, 0)));
 }
 
+TEST_F(AdmissionTest, AStoppedRunKeepsItsClaimUntilAnotherRunNeedsTheRoom) {
+  start(0, 0);
+  commit_up_to(1);
+  config.mutable_runs(0)->set_state(pb::Run::STOPPED);
+  const auto resumes = [&] {
+    return admit_resumed_run(*config.mutable_retention(), inputs(), config.runs(0), {}).empty();
+  };
+  set_room_for_copies(8);
+  EXPECT_TRUE(resumes()) << "the disks have shrunk, but no run has been given its room";
+  ASSERT_FALSE(admits(from_a_file(1, 10)));
+  EXPECT_TRUE(resumes());
+
+  set_room_for_copies(21);
+  for (RunId id = 1; admits(from_a_file(id + 10, 0)); ++id)
+    open_slots(config, *config.add_runs() = from_a_file(id + 10, 0), kParticles);
+  EXPECT_FALSE(resumes());
+  config.mutable_runs()->DeleteSubrange(1, config.runs_size() - 1);
+  EXPECT_TRUE(resumes());
+}
+
 TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpoint) {
   set_room_for_copies(10.5);
   EXPECT_TRUE(admits(from_a_file(1, 10)));
@@ -927,7 +975,7 @@ TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom)
   EXPECT_FALSE(read(21, "ada"));
 }
 
-TEST_F(RetentionPolicyTest, AVisitedStepThatIsOnlyOwedStaysUntilItsRoomIsNeeded) {
+TEST_F(RetentionPolicyTest, AVisitedStepStaysUntilItsRoomIsNeeded) {
   start(0, 0);
   set_room_for_steps(50);
   commit_up_to(40);
@@ -979,7 +1027,7 @@ TEST_F(RetentionPolicyTest, ALargeRunHasAsManyPinsAsTheDisksHaveRoomFor) {
   }
 }
 
-TEST_F(RetentionPolicyTest, AReleaseThatMayBeLateLeavesItsStepOwedInAListThatStaysShort) {
+TEST_F(RetentionPolicyTest, AReleaseThatMayBeLateLeavesItsStepLeasedInAListThatStaysShort) {
   start(0, 0);
   const auto pin_and_release = [&](uint64_t step, bool may_be_late) {
     commit_up_to(step);
@@ -995,10 +1043,11 @@ TEST_F(RetentionPolicyTest, AReleaseThatMayBeLateLeavesItsStepOwedInAListThatSta
   commit_up_to(3600);
   EXPECT_FALSE(is_promised(1));
   EXPECT_FALSE(is_held(config, kRun, {3}));
+  EXPECT_TRUE(is_held(config, kRun, {2700})) << "it stays on disk while there is room";
   for (uint64_t step = 3; step <= 3000; step += 3) ASSERT_TRUE(is_promised(step)) << step;
-  EXPECT_LE(config.retention().owed_size(), kMaxOwedAfterReleases);
+  EXPECT_LE(count_evicted(), kMaxEvictedLeftOvers);
   commit_up_to(6700);
-  EXPECT_EQ(config.retention().owed_size(), 0);
+  EXPECT_EQ(count_evicted(), 0);
 }
 
 TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {
@@ -1013,16 +1062,19 @@ TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {
   EXPECT_TRUE(read(kMaxPinsOfASmallRun, "modest"));
 }
 
-TEST_F(RetentionPolicyTest, FastThinningOnSmallDisksEndsTheNoticeAfterItsPromisesHaveRunOut) {
+TEST_F(RetentionPolicyTest, FastThinningOnSmallDisksStoresOnlyTheThinnedStepsThatFit) {
   start(1, 0);
   commit_up_to(5);
   set_room_for_steps(30);
   disks.tight = true;
   commit_up_to(40);
-  EXPECT_TRUE(is_held(config, kRun, {5}));
-  EXPECT_FALSE(is_held(config, kRun, {7}));
-  commit_up_to(52);
-  EXPECT_FALSE(is_held(config, kRun, {5}));
+  uint64_t stored = 0;
+  for (uint64_t step = 0; step <= 40; ++step) {
+    EXPECT_TRUE(is_promised(step)) << step;
+    stored += is_held(config, kRun, {step}) ? 1 : 0;
+  }
+  EXPECT_GT(stored, kept().size() + 2);
+  EXPECT_LE(stored, kReadersShare * 30);
 }
 
 TEST(DiskPlanner, RelievesAFewFullServersAndWaitsForMany) {

@@ -93,7 +93,7 @@ class Server {
 
 class Day {
  public:
-  Day(double step_s, uint64_t disk_gib) : step_s_(step_s) {
+  Day(double step_s, uint64_t disk_gib, size_t visitors = 200) : step_s_(step_s), visitors_(visitors) {
     pb::Run& run = *config_.add_runs();
     run.set_id(kRun);
     run.set_keep_every(100);
@@ -105,23 +105,22 @@ class Day {
     for (Visitor& visitor : visitors_) visitor.next_s = think();
     for (; now_s() < kDayS; newest_ = newest_ + 1) {
       commit();
-      move_latest();
+      if (visitors > 0) move_latest();
       for (Visitor& visitor : visitors_) {
         while (visitor.next_s < now_s()) ask(visitor);
       }
     }
-    double written = 0;
-    for (const Server& server : servers_) written += server.written;
+    for (const Server& server : servers_) written += server.written / kParticles / static_cast<double>(newest_.value);
     fmt::print(
         "Steps of {:.1f} s on {:2} GiB: {:4} of {} queries need a replay, from {:3.0f} s on. The fullest disk reaches "
         "{:.0f}%, "
         "and {:.1f} bytes are written.\n",
-        step_s, disk_gib, replayed, asked_, first_replay_s_, 100 * fullest,
-        written / kParticles / static_cast<double>(newest_.value));
+        step_s, disk_gib, replayed, asked_, first_replay_s_, 100 * fullest, written);
   }
 
   int replayed = 0;
   double fullest = 0;
+  double written = 0;  // Bytes a particle and step.
 
  private:
   struct Visitor {
@@ -212,7 +211,7 @@ class Day {
   DiskPlanner disks_{timing_.retention};
   std::map<ServerId, std::string> machines_;
   std::vector<Server> servers_;
-  std::vector<Visitor> visitors_{200};
+  std::vector<Visitor> visitors_;
   std::mt19937_64 random_{1};
   Step newest_, published_, latest_;
   double published_s_ = 0, next_report_s_ = 0, first_replay_s_ = kDayS;
@@ -230,6 +229,10 @@ TEST(RoomForVisitors, StepsThatDoNotFitCostFewReplaysAndFillNoDisk) {
     EXPECT_LT(day.replayed, 150);
     EXPECT_LT(day.fullest, kFullShare);
   }
+}
+
+TEST(RoomForVisitors, APoolWithoutQueriesOnSmallDisksWritesLittleMoreThanItsChanges) {
+  for (const double step_s : {1.4, 0.6}) EXPECT_LE(Day(step_s, 4, 0).written, 8);
 }
 
 }  // namespace
