@@ -82,8 +82,8 @@ bool can_work(const pb::ClusterConfig& config, const Histories& histories, const
 }
 
 // The most urgent replay of each purpose advances, and so does the oldest, which newer ones could otherwise hold back
-// for ever. A restoring replay that is overtaken goes on: it has to be finished anyway, each read of another lost step
-// changes the order, and a new start costs several steps.
+// for ever. The other restoring replays advance beside them, mostly in the time in which those wait for each other's
+// messages. Their stretches are independent, and have to be computed anyway.
 std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const Histories& histories,
                                          const std::set<RunId>& blocked, size_t spare_places) {
   std::map<ReplayPurpose, std::vector<const pb::Run*>> waiting;
@@ -97,9 +97,12 @@ std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const 
         std::ranges::min(queue, {}, [](const pb::Run* run) { return run->replay().stage_began_ms(); });
     std::vector<const pb::Run*> going_on;
     for (const pb::Run* run : queue) {
-      const bool is_overtaken = is_restoring(*run) && !run->has_suspended_at() && run != queue.front() && run != oldest;
-      if (is_overtaken && going_on.size() < spare_places) going_on.push_back(run);
+      if (is_restoring(*run) && run != queue.front() && run != oldest) going_on.push_back(run);
     }
+    // A new start costs several steps, so those that are under way keep their places.
+    std::ranges::stable_sort(going_on, {}, &pb::Run::has_suspended_at);
+    going_on.resize(std::min(going_on.size(), spare_places));
+    spare_places -= going_on.size();
     const double of_oldest = oldest == queue.front() ? 0 : share * kPartOfTheOldest;
     const double of_others = going_on.empty() ? 0 : share * kPartOfThoseThatGoOn;
     claims.push_back({queue.front(), share - of_oldest - of_others});

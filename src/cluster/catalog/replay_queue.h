@@ -23,7 +23,7 @@ struct ClaimOnCores {
   bool only_goes_on = false;  // It is neither urgent nor old, so it gets only memory that nothing else wants.
 };
 // The replays that should advance now, in the order of their purposes. The `blocked` take no place. Up to
-// `spare_places` more restoring replays go on if they are under way.
+// `spare_places` more restoring replays advance too.
 std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const Histories& histories,
                                          const std::set<RunId>& blocked, size_t spare_places);
 

@@ -6,7 +6,7 @@
 #include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/consensus/log_text.h"
-#include "cluster/retention/storage_params.h"
+#include "cluster/retention/room.h"
 
 namespace driftwell {
 namespace {
@@ -91,7 +91,11 @@ bool may_give_up_steps(const pb::Run& replay) {
 class Restorer {
  public:
   Restorer(const Amend& amend, const RetentionInputs& inputs, std::set<RunStep> in_demand)
-      : amend_(amend), inputs_(inputs), config_(inputs.config), in_demand_(std::move(in_demand)) {}
+      : amend_(amend),
+        inputs_(inputs),
+        config_(inputs.config),
+        room_(config_.retention(), inputs),
+        in_demand_(std::move(in_demand)) {}
 
   // `due`: the steps of the run that are to be restored now.
   void add(const pb::Run& holder, const std::set<Step>& due) {
@@ -100,12 +104,15 @@ class Restorer {
     for (const pb::Run& run : config_.runs()) {
       if (run.replay().restores() == holder.id()) take_along(work, run);
     }
+    const double spare = room_.free_slots(holder.id()) / (kStepsOfRoomForAReplay + 1);
+    const auto for_any = static_cast<int>(
+        std::clamp<double>(spare, kMaxUnawaitedRestoringReplays, kMaxUnawaitedRestoringReplaysWithRoom));
     for (const Step step : due) {
       const bool is_for_a_run = is_awaited(config_, inputs_.histories, holder, step);
       if (is_for_a_run) in_demand_.emplace(holder.id(), step);
       const int places = is_for_a_run                               ? kMaxRestoringReplays
                          : in_demand_.contains({holder.id(), step}) ? kMaxRestoringReplaysForClients
-                                                                    : kMaxUnawaitedRestoringReplays;
+                                                                    : for_any;
       if (auto route = work.routes.to(step)) candidates_.push_back({places, std::move(*route), &work});
     }
   }
@@ -195,6 +202,7 @@ class Restorer {
   const Amend& amend_;
   const RetentionInputs& inputs_;
   const pb::ClusterConfig& config_;
+  const PoolRoom room_;  // Only its free slots are read, which do not depend on the holds.
   std::set<RunStep> in_demand_;
   std::deque<Work> work_;
   std::vector<Candidate> candidates_;

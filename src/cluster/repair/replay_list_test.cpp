@@ -672,6 +672,19 @@ TEST_F(ReplayListTest, ShortRestorationsCannotHoldBackALongOne) {
   EXPECT_EQ(find_run(config, long_one)->replay().stage(), pb::Replay::FINISHED);
 }
 
+TEST_F(ReplayListTest, IndependentStretchesAreRestoredAtTheSameTime) {
+  for (uint64_t step = 500; step <= 8000; step += 500) {
+    keep({step, step + 100});
+    unreadable->insert({kFirst, {step + 100}});
+  }
+  take_inventory();
+  pass_seconds(1);
+  EXPECT_EQ(std::ranges::count_if(config.runs(),
+                                  [](const pb::Run& run) { return is_restoring(run) && !run.has_suspended_at(); }),
+            8);
+  EXPECT_NEAR(share_of_the_active_run(), 0.5, 1e-9);
+}
+
 TEST_F(ReplayListTest, ARestorationThatIsOvertakenGoesOn) {
   std::vector<RunId> replays;
   for (const uint64_t step : {5000, 9800, 9900}) {

@@ -140,6 +140,8 @@ constexpr int kWaitsBeforeRestoring = 9;
 constexpr int kMaxRestoringReplays = 16;
 // Each spends a part of its life waiting for inventories, so it takes a few to make use of every turn.
 constexpr int kMaxUnawaitedRestoringReplays = 4;
+// Independent stretches use the time in which each other's steps wait, so there are more if the disks have room.
+constexpr int kMaxUnawaitedRestoringReplaysWithRoom = 8;
 // Steps that clients are reading may begin beside those, but leave as many places to runs and branches that wait.
 constexpr int kMaxRestoringReplaysForClients = kMaxRestoringReplays - kMaxUnawaitedRestoringReplays;
 // A replay has up to this many steps on its list at a time, within this much computing.
