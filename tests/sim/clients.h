@@ -15,6 +15,8 @@ class Clients {
   void start();
   // Sends one request for the step.
   void ask_about(Host& host, RunRecord& run, uint64_t step);
+  // The same, and it waits for the answer.
+  HttpResponse await_answer(Host& host, RunRecord& run, uint64_t step);
   // Ends the requests. In a pool that has healed, each of these servers must give a 200 for the run's latest step and a
   // 404 for a step that is far ahead, so that a server cannot pass by always saying 503.
   void require_final_answers(const std::vector<Host*>& hosts, const RunRecord& run);

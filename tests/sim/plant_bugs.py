@@ -22,6 +22,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 SIMULATOR = "driftwell_sim"
 
+# The leader's own check would catch these bugs before the referee could.
+UNCHECKED = ("cluster/repair/storage_manager.cpp", "; !broken.empty())", "; broken == \"-\")")
+
 # Each edit is a .cpp file under src/, a text that occurs once in it, and what replaces that text.
 BUGS = {
     "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
@@ -171,8 +174,31 @@ BUGS = {
          "size_t allowed = is_crowded || (run.keep_bytes() == 0 && !describe_thinning(retention, run).empty()) ? 0"),
     ],
     "promised-steps-dropped": [
-        ("cluster/retention/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + promised.notice_ms());",
-         "promised.set_expires_ms(inputs.clock_ms);"),
+        ("cluster/retention/retention_policy.cpp", "const uint64_t expires_ms = inputs.clock_ms + retention.lease_ms();",
+         "const uint64_t expires_ms = inputs.clock_ms;"),
+    ],
+    "evicted-despite-room": [
+        ("cluster/retention/room.cpp", "if (oldest >= newest || disks.usable_bytes == 0) return oldest;",
+         "if (oldest < newest || disks.usable_bytes == 0) return newest;"),
+    ],
+    "readers-keep-their-room": [
+        ("cluster/retention/leases.cpp", "  const bool evicts_all = does_a_run_wait(inputs);",
+         "  if (does_a_run_wait(inputs)) return;\n  const bool evicts_all = false;"),
+        UNCHECKED,
+    ],
+    "eviction-ends-a-lease": [
+        ("cluster/retention/leases.cpp", "  lease.clear_asked_ms();", "  lease.set_expires_ms(0);"),
+        UNCHECKED,
+    ],
+    "evicted-steps-forgotten": [
+        ("cluster/retention/retention_policy.cpp", "slots.set_oldest_shown(std::max(shown, floor).value);", "slots.clear_oldest_shown();"),
+        UNCHECKED,
+    ],
+    "evicted-steps-never-return": [("cluster/retention/leases.cpp", "lease->set_state(Hold::STORED);", "")],
+    "claims-not-stored": [
+        ("cluster/retention/claims.cpp", "*slots_of(retention, run).mutable_claim() = claim_of(run, particles, inputs.timing);",
+         "if (particles > 0) slots_of(retention, run).clear_claim();"),
+        UNCHECKED,
     ],
     "replaced-before-the-start": [
         ("cluster/catalog/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))", "!histories.empty()"),
@@ -221,7 +247,7 @@ BUGS = {
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
-        ("query/answers/commands.cpp", "  const Duration left = std::max(available_for(step), owed);", "  const Duration left = 1h;"),
+        ("query/answers/commands.cpp", "  const Duration left = std::max(available_for(step), evicted);", "  const Duration left = 1h;"),
     ],
     "cached-answer-of-another-step": [
         ("query/answers/cache_key.cpp", "step.value, digest.hex(),", "step.value * 0, digest.hex().empty(),")],
@@ -281,6 +307,10 @@ FLAGS = {
     "loss-without-an-alert": "--staged lost-upload",
     "left-out-servers-list-nothing": "--staged holders-left-out",
     "replay-waits-for-a-lost-source": "--staged replay-from-a-lost-step",
+    "readers-keep-their-room": "--staged full-disks-under-readers",
+    "evicted-steps-forgotten": "--staged late-reader",
+    "evicted-steps-never-return": "--staged late-reader",
+    "eviction-ends-a-lease": "--staged full-disks-under-readers",
     "thinning-goes-on-with-room": "--staged room-again",
     "deleted-parent-forgotten": "--staged deleted-ancestors",
     "grandparent-forgotten": "--staged deleted-ancestors",

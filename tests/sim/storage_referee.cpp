@@ -146,8 +146,8 @@ void StorageReferee::check_leases(const pb::ClusterConfig& earlier) {
     if (lease.state() == pb::Hold::RETURNING) world_.timeline.count("referee", "(sim) an evicted step is restored");
     const pb::Run& active = active_run(*config_);
     const RunRecord* run = runs_.find(active.id());
-    const bool has_steps_left =
-        run && active.state() == pb::Run::RUNNING && !active.hidden() && !active.has_last_step();
+    const bool has_steps_left = run && active.state() == pb::Run::RUNNING && !active.hidden() &&
+                                (!active.has_last_step() || run->end() < active.last_step());
     require(!does_a_run_wait || !has_steps_left || is_a_pins || lease.state() == pb::Hold::EVICTED,
             "the run waits for room while step {} stays for a reader", lease.first());
   }
