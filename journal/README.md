@@ -15,7 +15,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md) (its forecast is replaced by slots and leases): a reserve, a window that shrinks, and kept steps that thin out evenly.
-- [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
+- [Slots and leases in place of a forecast](slots-and-leases.md) (partly replaced by claims and leases): fixed room for promises, and the measured rest for visitors.
+- [Claims and leases](claims-and-leases.md): a promise that a step can be asked for is no promise of room, so readers can be evicted at once.
 - [Computing what is wanted](computing-what-is-wanted.md): a run's own holds follow from its settings.
 - [What a day writes](bytes-written.md): logs, sorted steps and bases, and why 10 bytes are out of reach.
 - [Ranks on disk](ranks-on-disk.md) (partly replaced by slots and leases): readers get only the room that the run will not need, and a pin is confirmed by its copies.
@@ -231,7 +232,6 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [`groups` divides overlapping systems without labels only roughly (open)](bug-overlapping-clumps-are-divided-roughly.md)
 - [The debris of a heavier galaxy that a dense one tears up is in no group (open)](bug-debris-of-the-heaviest-is-in-no-group.md)
@@ -249,17 +249,13 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A plain invitation of release 0.6 or older stays valid for almost any host](bug-old-invitations-pose-as-hosts.md)
 - [A signed read, upload or `trust-disks` counts once on each server](bug-signature-counts-on-each-server.md)
-- [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](bug-local-leave-makes-one-copy.md)
 - [A submitter who brings back a replaced run raises an alert for the whole pool (open)](bug-submitters-recovered-run-raises-an-alert.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
 - [A pool of three machines takes no file while one is down](bug-no-file-with-a-server-down.md)
-- [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
-- [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
-- [On nearly full disks, a reader can make the run wait for room (open)](bug-readers-make-the-run-wait.md)
 - [A replay stops the live run if both do not fit in memory (open)](bug-replay-stops-a-large-run.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
@@ -274,6 +270,5 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](bug-receipts-are-not-handed-over.md)
 - [The first `submit` can replace a server's certificate, so that an open page finds no server](bug-first-submit-changes-the-certificate.md)
 - [`submit` can be refused after a resting server's `--disk` has been raised](bug-old-size-of-a-resting-disk.md)
-- [`resume` accepts a stopped run whose room has been given to others](bug-resume-skips-the-check-of-room.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](bug-too-many-peers-in-a-mass-enrolment.md)

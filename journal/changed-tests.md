@@ -233,7 +233,7 @@ The ordinary test of that name covers only a hang of 13 s.
 
 ## Room for the replay of an owed step
 
-`submit` now [counts half a step more](bug-owed-step-never-comes-back.md). So the three cases of `AdmissionTest` have room for one more copy. Each still checks both sides of its limit.
+`submit` now [counts half a step more](bugs/owed-step-never-comes-back.md). So the three cases of `AdmissionTest` have room for one more copy. Each still checks both sides of its limit.
 `test_a_track_through_several_owed_steps_is_answered_or_refused` allowed a 429. `test_a_track_and_a_force_check_go_through_owed_steps` replaces it, and requires the answer.
 
 An independent review found the change to `AdmissionTest` justified: half a step is one copy, and every limit moved by exactly that. The new test of tracks was stricter about the answer, but had an easier workload:
@@ -314,7 +314,7 @@ An independent review read the change and found it justified, since P64 lets a r
 
 ## Room for a replay beside the shortest logs
 
-`RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` required that no owed step is recomputed beside a run on disks with room for seven steps. That refusal was [the bug](bug-owed-step-never-comes-back.md#after-the-loss-of-a-server).
+`RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` required that no owed step is recomputed beside a run on disks with room for seven steps. That refusal was [the bug](bugs/owed-step-never-comes-back.md#after-the-loss-of-a-server).
 The test now requires the replay there, and the same refusal on disks with room for five. A new test requires that the replay gives way to a run that goes on waiting.
 
 An independent review read the change and found it justified, since the old assertion demanded a breach of P34. It remarked that the test guards P72 less than before: on disks with room for seven steps, a reader can now make the run wait

@@ -259,7 +259,7 @@ No answer was wrong, and no campaign that reached its end had lost a step. With 
 The replay that was to restore the step needed 3 s, but had no turn for 61 s, since only a run's own newest step came first. 052f2f9 mends that. The last lost step was still being restored 124 s after the loss.
 
 **The guides against the list.** The tester also compared the guides with the list of promises, and staged five cases in which they promised less. Each broke its promise:
-[the run's share during a restoration](bugs/run-crawls-during-a-restoration.md) (P67), [owed steps](bug-owed-steps-come-late.md) (P34), [invented holds](bug-revocation-leaves-work-to-do.md) (P100),
+[the run's share during a restoration](bugs/run-crawls-during-a-restoration.md) (P67), [owed steps](bugs/owed-steps-come-late.md) (P34), [invented holds](bug-revocation-leaves-work-to-do.md) (P100),
 a replay that began on the wrong side of a spoiled step (P75), and a revoked server that enrolled again with its valid invitation (P100). An attempt to stage a `remove` that ends with status 2 (P89) did not show that.
 
 ## At e808f7b

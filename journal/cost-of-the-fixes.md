@@ -59,7 +59,7 @@ Each time the median was lower, by 3 to 8%, so a real loss of that size is quite
 | [A run does not fit in memory](bugs/run-exceeds-memory.md) | It exceeded `--memory` | It is refused, or waits |
 | [A client reads a recent step that the disks had no room for](bugs/shown-step-is-gone.md) | 410 | The pool replays it, [in short turns](bugs/long-turns-of-restoring-replays.md) that can take most of its time |
 | No grid can resolve an input's kicks | It ran with wrong kicks | It is refused |
-| [The disks have no room to recompute a step beside the run](bug-owed-step-never-comes-back.md) | The run was accepted | It is refused. The largest run is 30 to 40% smaller than in 0.2.0 |
+| [The disks have no room to recompute a step beside the run](bugs/owed-step-never-comes-back.md) | The run was accepted | It is refused. The largest run is 30 to 40% smaller than in 0.2.0 |
 | [The pulls on most particles all but cancel](bugs/forces-that-all-but-vanish.md) | The forces could miss their accuracy | They take 5 to 25 times as long |
 | [Most particles' pulls cancel beyond what floats can tell](bugs/forces-that-all-but-vanish.md) | The same | They are summed directly, which took 11 to 17 times as long at 60,000 particles |
 | [A link's queue is full](bug-full-uplinks-look-like-silence.md) | Sound servers were left out | A hang is noticed up to 1.5 s later. Among servers with `--bandwidth`, a lossy one was relieved 10 to 25 s later |

@@ -21,7 +21,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B10 | P64 has no limit on the number of kept steps | **Open,** as [a known issue](bug-thousand-kept-steps.md). The record of results no longer gives the old number as the present one |
 | B11 | A run keeps a third (P67) or a half (P351) while lost steps are restored | Settled with no change. A half is the share that the servers give, and a third the least that is promised |
 | B12 | Clients' replays take a fifth (P77) or a tenth (P351) | Settled with no change. A tenth is their share of the cores, and a fifth bounds all that they cost. Snapshots use the same share |
-| B13 | P72 says that readers never stall a run, but it may wait 5 s | **Open,** as [a known issue](bug-readers-make-the-run-wait.md) |
+| B13 | P72 says that readers never stall a run, but it may wait 5 s | **Open,** as [a known issue](bugs/readers-make-the-run-wait.md) |
 | B14 | A flood can take more than the fifth of P102 | **Open,** as [a known issue](bug-floods-slow-the-run.md) |
 | B15 | P15 has no exception for a run's first steps | **Open,** as [a known issue](bug-gaps-pass-their-bound.md) |
 | B16 | A side run's fault ended the epoch, against P256 | [Fixed in the code](bugs/side-run-ends-every-epoch.md) |

@@ -67,14 +67,14 @@ The fix gives the seed another history with a smaller backlog, so its passing do
 At 8102a176, the test of a leader's short absence failed. 87ae378f had the same code, and passed one run and failed the next. [That fix had been incomplete](bugs/new-leader-makes-third-copies.md).
 531d7c48 passed. In a trial before it, seed 31 of `--small-caps` had failed once more, and that history showed [the true cause](bugs/overdue-snapshots-never-caught-up.md).
 In a trial of the later fixes, seed 286 showed [a fault of the new routing](bugs/second-forwarder-kept-changing-its-route.md). Six seeds of `--file-faults` aborted there, before the referee had learnt to read a rotted order.
-At 43b167d3, one pool of `test_no_room_to_recompute.py` did not reach step 91 in 240 s. **The cause was not found.** We undid the two changes to the planning of room since the last pass, [one as a suspect](bug-old-size-of-a-resting-disk.md) and [one for another fault](bug-resume-skips-the-check-of-room.md). We ended the next two runs during their builds, for mistakes in a merge.
+At 43b167d3, one pool of `test_no_room_to_recompute.py` did not reach step 91 in 240 s. **The cause was not found.** We undid the two changes to the planning of room since the last pass, [one as a suspect](bug-old-size-of-a-resting-disk.md) and [one for another fault](bugs/resume-skips-the-check-of-room.md). We ended the next two runs during their builds, for mistakes in a merge.
 
 ## Release 0.8
 
 At 942c03a7, seed 1505 showed a leader's crash, and seed 1559 a false alarm of the referee of copies. The test of a replacement did not wait for it, since both runs have one name. Two more tests [were starved by their neighbours](a-gate-of-ten-minutes.md).
 At da3557df, the table of known answers lacked physics version 12, and two tests were starved. We ended its simulations unfinished.
 At 826282f6, one test rightly found that an invitation could read the count of runs.
-The pool that had not reached step 91 at 43b167d3 had probably met [an endless wait for room](bug-run-can-wait-for-room-for-ever.md), which can therefore still fail that test.
+The pool that had not reached step 91 at 43b167d3 had probably met [an endless wait for room](bugs/run-waited-for-room-for-ever.md), which can therefore still fail that test.
 
 df3b5508 passed one run and failed the next, and a later commit failed too. The harness had three faults.
 

@@ -58,4 +58,4 @@ An earlier trial gave 140 and 30, but it lost half of its cores meanwhile and sh
 
 ## A shown step after two servers of five are lost
 
-With room for 1.25 steps as the only condition, its replay began in one of two trials, did not finish within 20 s, and ended four epochs. So beside an advancing run, a replay needs 1.5 steps of reported room, and [that bug](bug-owed-step-never-comes-back.md) stays open.
+With room for 1.25 steps as the only condition, its replay began in one of two trials, did not finish within 20 s, and ended four epochs. So beside an advancing run, a replay needs 1.5 steps of reported room, and [that bug](bugs/owed-step-never-comes-back.md) stays open.

@@ -8,10 +8,10 @@ Release 0.6 passed all of its tests, and testers then found about a hundred bugs
 |---|---|
 | cd383bf1 | The old test of memory after a change of run is back beside the newer one, and passes |
 | fbe27052 | A thinned step must go as early as before. The assertions on the room to recompute are back. That room now comes from the disks' reports, so the paused case reports a quarter of a step less, for the steps that are no longer under way. Without that it fails |
-| 2b62ecec | **Not restored.** `AnOwedStepComesBackThoughThePlanHasLostItsRoom` leaves 0.68 steps free, and a replay beside a run needs 1.5. That is [the bug of owed steps without room](bug-owed-step-never-comes-back.md) |
+| 2b62ecec | **Not restored.** `AnOwedStepComesBackThoughThePlanHasLostItsRoom` leaves 0.68 steps free, and a replay beside a run needs 1.5. That is [the bug of owed steps without room](bugs/owed-step-never-comes-back.md) |
 | 453a8208 | Its bound has since been replaced by one on the steps that are held, and is unchanged |
 | 33685eb1 | The campaigns still excuse a step while a series needs it. A new test demands that a pin on such a step expires within the same 200 s |
-| ec81bd39 | [An expected failure](bug-late-release-without-a-number.md) already demands that the pin stays |
+| ec81bd39 | [An expected failure](bugs/late-release-without-a-number.md) already demands that the pin stays |
 | 4a66ec16 | A backup with stuck threads must answer in 0.4 s again, but **only for a slice that it has served before.** Nothing is indexed ahead any more, so the first time takes 0.65 s and needs those threads |
 | 340ce414 | The review said that junk in the high words of our own files is refused. It is not: only the low words are compared. A test now shows that the junk changes no particle |
 | 7386639e | A lent centre has its bound of 1.9 s again, beside the ratio. The steps before the loan now take 2.35 s, so the demand that they take over 2.4 s stays out |

@@ -72,6 +72,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Visitors could keep a pin out for minutes](visitors-keep-pins-out.md)
 - [A kept step that a status had listed got a 410](waiting-run-thinned.md)
 - [Uploads and kept steps could go before the run had waited for room](room-was-made-before-the-run-had-waited.md)
+- [Some requests never got an owed step](owed-step-never-comes-back.md)
+- [On small disks, a step that was just shown answered 503 for longer than its 30 s](owed-steps-come-late.md)
+- [On nearly full disks, a reader made the run wait for room](readers-make-the-run-wait.md)
+- [`resume` accepted a stopped run whose room had been given away](resume-skips-the-check-of-room.md)
+- [A late release that named no pin took a newer pin's step off the disks](late-release-without-a-number.md)
+- [A run on full disks could wait for room for ever](run-waited-for-room-for-ever.md)
 
 ## Hostile members and revocations
 

@@ -10,4 +10,4 @@
 
 **The test.** `RetentionPolicyTest.ARunThatPinsWouldStallIsRefusedAndThePinsRunOut`.
 
-**What it cost.** The operator may have to wait an hour before such a run is accepted. The list of holds has a new field. The review's own large run is now refused even without pins, since [it cannot keep every promise on those disks](../bug-owed-step-never-comes-back.md#a-run-that-is-no-longer-accepted).
+**What it cost.** The operator may have to wait an hour before such a run is accepted. The list of holds has a new field. The review's own large run is now refused even without pins, since [it cannot keep every promise on those disks](owed-step-never-comes-back.md#a-run-that-is-no-longer-accepted).

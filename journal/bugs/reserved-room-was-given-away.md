@@ -3,7 +3,7 @@
 **Found by.** A developer (a model), by reading every place that changes what a run needs.
 
 **How it showed.** A run that was submitted with `--steps 0` needed room for one step, and `resume --steps 1900` then let it go on with no check at all.
-And a second run got the room that `submit` had demanded for the first one's [owed steps](../../docs/internals/storage.md#owed-steps). Either way, a healthy pool could be left with no room to recompute a shown step.
+And a second run got the room that `submit` had demanded for the first one's [owed steps](../../docs/internals/storage.md#leases). Either way, a healthy pool could be left with no room to recompute a shown step.
 
 **The cause.** The room was demanded once, at the submission, and was not counted afterwards.
 

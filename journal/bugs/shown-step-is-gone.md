@@ -22,4 +22,4 @@ And a track through several owed steps had them recomputed in a circle. It now r
 **What it cost.** Readers of such steps interrupt the run for about a second at a time, and take up to a third of the pool's time, as they always could by asking for replays. With the usual turns of 15 s the step came back sooner, but the gaps between commits passed their bound.
 The list of holds, a replay and a pin have new fields. A leader of an older version ignores them.
 
-Recomputing takes three times as long as the run took from the nearest stored step, so a client may have to ask for longer than 30 s. Each request renews the promise. [Some owed steps never came back](../bug-owed-step-never-comes-back.md), which was fixed later.
+Recomputing takes three times as long as the run took from the nearest stored step, so a client may have to ask for longer than 30 s. Each request renews the promise. [Some owed steps never came back](owed-step-never-comes-back.md), which was fixed later.

@@ -1,4 +1,4 @@
-# On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)
+# On small disks, a step that was just shown answered 503 for longer than its 30 s
 
 **Found by.** An independent tester's check of the promises.
 
@@ -6,9 +6,9 @@
 It waited 20 s and got a 503. In a campaign on small disks, such a step came only 82 s after it had been shown. A client that keeps asking gets the right answer, and never a 410. The same goes for a step that has just been released.
 By the guide, a token that is owed 512 steps at once gets a 429 for the next. That was not tried.
 
-**The cause.** The disks have no room for the recent steps, so the step is [owed](../docs/internals/storage.md#owed-steps), and the pool recomputes it from the nearest stored one. The run has moved on meanwhile, and keeps two thirds of the pool's time.
+**The cause.** The disks have no room for the recent steps, so the step is [owed](../../docs/internals/storage.md#leases), and the pool recomputes it from the nearest stored one. The run has moved on meanwhile, and keeps two thirds of the pool's time.
 
-**What was tried.** Owed steps are themselves the fix for [a shown step that was gone for good](bugs/shown-step-is-gone.md). That entry has the two ways to keep the promise in full.
+**What was tried.** Owed steps are themselves the fix for [a shown step that was gone for good](shown-step-is-gone.md). That entry has the two ways to keep the promise in full.
 A status could show only steps that stay, and would then lag by up to 45 s. Or the run could slow down for its readers, which another promise forbids. Neither was built.
 
 **Waypoints.** Most of the wait was distance: the nearest stored step was the newest, 15 to 30 s of computing away. Now a run without room for its recent steps leaves one behind every 7 s, for 45 s, if three slots are free.
@@ -38,4 +38,4 @@ In the model of a working day, steps of 1 s on 12 GiB write 13.0 bytes a particl
 - A replay is promised only a tenth of the cores and the idle time. It ran at about a third of the run's pace, so the longest way from three waypoints takes all of the 20 s. On a pool without idle time no reserve short of every step is enough.
 - A run of up to 96 steps gets no reserve.
 
-**The test.** `tests/known_issues/test_owed_steps_come_late.py`, which is expected to fail.
+**How it was closed.** The promise is narrower, and the wait is no shorter. With [claims and leases](../claims-and-leases.md), the 30 s say that a step gets no 410, and not that it is on disk. As many recent steps are stored as fit. The waypoints are gone, so on tight disks on which nobody reads `latest`, the wait can be longer than with them. The situation `late-reader` checks that the step comes back.

@@ -1,6 +1,6 @@
 # Some requests never got an owed step
 
-**Found by.** An independent tester of [owed steps](bugs/shown-step-is-gone.md).
+**Found by.** An independent tester of [owed steps](shown-step-is-gone.md).
 
 **How it showed.** Beside a large run, a step that a status had just shown answered 503 for as long as the run advanced. `submit --branch` refused an owed step. A track through two of them got a 429.
 The force check gave 410 if the next step was owed, and 400 if its own step had been recomputed. A pin got a 410 if the step left the disks just as it was asked for.
@@ -47,15 +47,17 @@ At first only the disks' reports decided whether a step fits, and the new test f
 
 **The tests.** `test_shown_steps_come_back_beside_an_oversized_run_after_a_third_of_the_servers_are_lost`, `ARunNeedsRoomToRecomputeAStepAfterTheLossOfAMachine` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
 
-**What it cost.** The largest run of over 96 steps is about a quarter smaller on three equal machines, 15% on four and 10% on five. From ten on nothing changes. Beyond one lost machine, [readers can stall the run](bug-readers-make-the-run-wait.md).
+**What it cost.** The largest run of over 96 steps is about a quarter smaller on three equal machines, 15% on four and 10% on five. From ten on nothing changes. Beyond one lost machine, [readers can stall the run](readers-make-the-run-wait.md).
 
-**Since then.** With [the reserve for waypoints](bug-owed-steps-come-late.md), a step comes back beside the largest run after three of six servers are lost, which `tests/cluster/test_owed_steps.py` checks.
+**Since then.** With [the reserve for waypoints](owed-steps-come-late.md), a step comes back beside the largest run after three of six servers are lost, which `tests/cluster/test_owed_steps.py` checks.
 One of its tests was once refused for 20 s beside a fast run. By arithmetic, the plan had counted the steps of the run's last second, though they go as soon as a replay needs their room. It no longer does.
 
-**What is still open.** The first step and the newest cannot go, and the recomputed one is a third. If so much room is lost that three steps do not fit, no fix is possible: the step has nowhere to lie. The 503 says so. `tests/known_issues/test_no_room_to_recompute.py` shows it.
+**What is still open.** The first step and the newest cannot go, and the recomputed one is a third. If so much room is lost that three steps do not fit, no fix is possible: the step has nowhere to lie. The 503 says so.
 
 ## A run that is no longer accepted
 
-The script of [another bug](bugs/pins-stall-the-next-run.md) submits an endless run of 600,000 particles to four disks of 100 MB. Release 0.2.0 accepted it, and `submit` now refuses it. That run cannot keep every promise.
+The script of [another bug](pins-stall-the-next-run.md) submits an endless run of 600,000 particles to four disks of 100 MB. Release 0.2.0 accepted it, and `submit` now refuses it. That run cannot keep every promise.
 The disks have 267 MB for steps, which is 85% of 4 × 83 MB less 16 MB for metadata. At the least, a copy of a step takes 34 bytes a particle, or 20.4 MB. The first step has two copies. While a checkpoint is replaced, the old one and the new one have three each.
 The newest step with its shortest log takes as much as three, and a shown step that is being recomputed takes two, and two more while its start is copied. Those 13 to 15 copies are 265 to 306 MB, and the script's other run needs 5 MB without any pin.
+
+**How it was closed.** With [claims and leases](../claims-and-leases.md), every claim has the room of one replay. No design can store a step where it does not fit, so the promise is narrower: after faults have taken that room, the run goes on, and the step answers 503 for as long as a client asks. It comes back once there is room. The situations `reader-after-two-losses` and `reader-after-three-losses` check that.

@@ -1,4 +1,4 @@
-# `resume` accepts a stopped run whose room has been given away (open)
+# `resume` accepted a stopped run whose room had been given away
 
 **Found by.** An independent tester of the reserved room (a model), in five of five trials.
 
@@ -8,7 +8,10 @@
 
 **What was tried.** Nothing yet. Either a stopped run keeps its reserve, which refuses submissions that 0.6 accepted, or `resume` can be refused, which also meets the recovery of a replaced run.
 
-**The test.** `tests/known_issues/test_resume_without_room.py`.
 
 **A later attempt, undone.** f099bf13 made `resume` check the room. An independent tester of that fix (a model) saw it refuse a run just after `stop`, with nothing submitted between: it wanted 128 MB and had 101. That was worse than this bug.
 The tester also saw a refused `resume --steps 300` lower the last step from 500. Nobody has checked whether that remains.
+
+**The fix.** [A run's claim is stored](../claims-and-leases.md). A stopped run keeps it until another run needs the room, and only then does `resume` check the room anew. So a `resume` just after a `stop` cannot be refused. `resume --steps` makes the check before it changes the last step.
+
+**The tests.** `tests/cluster/test_resume_without_room.py` and `AStoppedRunKeepsItsClaimUntilAnotherRunNeedsTheRoom`.
