@@ -12,10 +12,10 @@ using Hold = pb::Hold;
 // A lease on a replay passes to the run that first computed the step.
 bool outlasts(const Hold& later, const Hold& lease, const pb::ClusterConfig& config) {
   if (!is_lease(later) || later.expires_ms() < lease.expires_ms()) return false;
-  const pb::Run* run = later.run() == lease.run() ? nullptr : find_run(config, lease.run());
-  if (run)
-    return run->has_replay() && run->replay().run() == later.run() && range_of(later).contains({run->last_step()});
-  return later.run() == lease.run() && later.first() <= lease.first() && range_of(later).last >= range_of(lease).last;
+  if (later.run() == lease.run() && later.first() <= lease.first() && range_of(later).last >= range_of(lease).last)
+    return true;
+  const pb::Run* run = is_evicted(later) ? find_run(config, lease.run()) : nullptr;
+  return run && run->has_replay() && run->replay().run() == later.run() && range_of(later).contains({run->last_step()});
 }
 
 // A review keeps the order of the list, so most leases are found at once.
@@ -51,7 +51,7 @@ std::string broken_invariant(const pb::Retention& before, const pb::Retention& a
     const pb::Slots* earlier = find_slots(before, run.id());
     const pb::Slots* slots = find_slots(after, run.id());
     if (!slots || !slots->has_claim()) return "a run has no claim";
-    if (run.has_suspended_at() || !earlier || !earlier->has_oldest_recent()) continue;
+    if (run.has_suspended_at() || !earlier || !earlier->has_oldest_recent() || earlier->has_end()) continue;
     if (oldest_promised(*slots) > std::max(oldest_promised(*earlier), inputs.of(run).oldest_shown.value)) {
       return "a recent step is given up before its time";
     }

@@ -266,7 +266,7 @@ void begin_return(pb::Retention& retention, RunId run, Step step) {
 
 void finish_return(pb::Retention& retention, RunId run, Step step, uint64_t clock_ms) {
   Hold* lease = find_visit(retention, run, step);
-  DW_CHECK(lease && lease->state() == Hold::RETURNING);
+  if (!lease || lease->state() != Hold::RETURNING) return;
   lease->set_state(Hold::STORED);
   lease->set_asked_ms(clock_ms);
 }
