@@ -682,3 +682,15 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
 - Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.
 - A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. Review: pending.
+- The unit tests of waypoints, notice and making way went with them ("Test leases in place of waypoints, notice and making way"). Review: pending.
+  - Removed: `AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom`, `EveryShownStepLiesSecondsFromAStoredOne`, `TheyGiveWayWhileAServerIsAwayOrTheDisksAreFull` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
+  - Two tests demanded that promised steps stay on tight disks until their notice ends. They now demand that those steps stay leased, and that the disks are relieved at once.
+  - The tests of owed steps look for the restoring replay. That needs 1.6 steps of room in place of 1.25, so one test has disks of five steps in place of four, and two have disks that are 68% full in place of 72%. A reader's replay must end as soon as a run waits, and not after 5 s.
+  - The simulator's referee demanded that a promised step stays stored. It now accepts a lease if the disks were short of room at any time since the promise. It also checks the four invariants.
+  - Five system tests forge or read pins under their new name, `LEASE`.
+- The system tests of owed steps became those of evicted ones ("Test evicted steps on real pools"). Review: pending.
+  - **The promise is narrower** in one: beside an oversized run after losses, a shown step had to come back while the run made way. Now the run must go on, the step may get only a 200 or a 503, and it must come back with its digest once the disks are larger. That test also has both pools of `test_no_room_to_recompute.py`, which is removed.
+  - `test_owed_steps_come_late.py` accepted any outcome. Its pool must now give the step with its digest in the end, and the run must never wait.
+  - After two of five or three of six servers are lost, the largest run's shown step must come back with its digest. Before, only one refusal was forbidden. The recheck of 002f2ee5 is strict again too.
+  - `test_late_release_without_a_number.py` demanded what P331 forbids, and is removed. The test of a release that may be late now also demands that the step is still stored after 50 s. It then has full disks evict the step, where it waited for that.
+  - The test of `resume` is no longer an expected failure, and also tries a plain `resume`, a lower last step, and a `resume` just after a `stop`.

@@ -67,7 +67,7 @@ def test_a_step_on_which_a_visitor_stays_gets_its_second_copy_back(start_pool):
         pool.request("/v1/steps/30/sums")
         return any(entry["step"] == 30 for entry in Runs(pool).get(None, "steps")["kept"])
 
-    wait_until(is_held_for_the_visit, "a brief pin")
+    wait_until(is_held_for_the_visit, "a lease")
     return_on_empty_disks([next(iter(min(holders_by_step(pool)[30], key=len)))])
     wait_until(lambda: min(map(len, holders_by_step(pool)[30]), default=0) >= 2, "the copies of step 30", 60)
 

@@ -1,6 +1,7 @@
 """A release that a proxy delivers long after its client gave up. See journal/bugs/release-held-up-by-the-network.md."""
 
 import json
+import time
 
 import pytest
 
@@ -8,14 +9,15 @@ import driftwell as package
 from support.pool import ask
 from support.program import driftwell, wait_until
 from support.runs import Runs
-from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+from support.stored_steps import get_json, pool_of, restart_with, status_of, wait_for_step
 
 
 @pytest.mark.parametrize("route, step", [("pin", 2), ("replay", 2), ("replay", 3)])
 def test_a_release_ends_the_pin_that_it_names_and_no_other(tmp_path, route, step):
     """Step 3 is stored only if the disks have room for the recent steps, and these disks are too small."""
-    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
-        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 200, "--keep-every", 2)
+    with pool_of(tmp_path, "abc") as labs:
+        restart_with(labs, "--disk", "40MB")
+        labs.operate("submit", "--name", "small", "--ic", "plummer:n=300,seed=1", "--steps", 200, "--keep-every", 2)
         wait_for_step(labs, 200)
         wait_until(lambda: status_of(labs)["oldest"] > step, "the recent steps to go")
         url = f"{labs.servers['a'].url}/v1/steps/{step}"
@@ -65,7 +67,7 @@ def test_a_step_is_answered_for_its_pins_time_after_a_release_that_may_be_late(t
         wait_for_step(labs, 3 if route == "pin" else 200)
 
         def insist(method, path):
-            url = f"{labs.servers['a'].url}/v1/steps/3/{path}"
+            url = f"{labs.servers['a'].url}/v1/runs/small/steps/3/{path}"
             return wait_until(lambda: (now := ask(url, labs.token, None, 30, method)).status not in (429, 503) and now, url)
 
         for _ in range(2):
@@ -74,7 +76,14 @@ def test_a_step_is_answered_for_its_pins_time_after_a_release_that_may_be_late(t
             assert sums.status == insist("DELETE", "pin").status == 200
         labs.operate("resume", "--steps", 400)
         wait_for_step(labs, 400)
+        time.sleep(50)  # A release with a number would have let the step go by now.
+        assert json.loads(insist("GET", "replay").body)["stage"] == "ready"
+
+        labs.operate("submit", "--name", "large", "--ic", "plummer:n=100000", "--accuracy", 0.01, "--steps", 90)
+        wait_until(lambda: labs.request_succeeds("a", "/v1/runs/large/steps/1"), "its first step")
+        restart_with(labs, "--disk", "6MB")
         wait_until(lambda: insist("GET", "replay").status == 410, "the step to leave the disks", 150)
+        restart_with(labs, "--disk", "40MB")
         again = insist("GET", "sums")
         assert (again.status, again.body) == (200, sums.body)
 

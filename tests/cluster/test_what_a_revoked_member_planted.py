@@ -118,8 +118,8 @@ def test_pins_that_no_token_can_have_asked_for_end_with_the_revocation(labs):
     wait_for_step(labs, 3)
     wait_until(lambda: labs.request("a", "/v1/steps/3/pin?seconds=3600", b"").status == 200, "a pin")
     with hostile_leader(labs) as leader:
-        for reason, owner in ("LEASE", "nobody"), ("LEASE", "founder"), ("LEASE", ""), ("UNPINNED", ""):
-            leader.config.retention.holds.add(reason=reason, owner=owner, run=leader.run.id, first=1, last=1,
+        for cause, owner in ("ASKED", "nobody"), ("ASKED", "founder"), ("ASKED", ""), ("LEFT", ""):
+            leader.config.retention.holds.add(reason="LEASE", cause=cause, owner=owner, run=leader.run.id, first=1, last=1,
                                               expires_ms=leader.config.retention.clock_ms + 20 * hour_ms)
         leader.commit()
     labs.operate("revoke", "lab", HOSTILE)

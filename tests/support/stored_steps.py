@@ -140,20 +140,21 @@ def submit_largest_run_and_lose(labs, lost):
     lose(labs, lost)
 
 
+def restart_with(labs, *flags):
+    for server in labs.servers.values():
+        server.kill()
+    for server in labs.servers.values():
+        server.start(*flags)
+    labs.wait_for_members(*labs.servers)
+
+
 @contextlib.contextmanager
 def overfilled_pool(folder, names, disk, particles, model="merger", steps=1900):
     """A pool with a run that its disks would not accept any more, like one that an older release has accepted."""
-    def restart_with(*flags):
-        for server in labs.servers.values():
-            server.kill()
-        for server in labs.servers.values():
-            server.start(*flags)
-        labs.wait_for_members(*names)
-
     with pool_of(folder, names) as labs:
-        restart_with("--memory", "70MB")  # So the run waits, and none of its steps is promised room on the large disks.
+        restart_with(labs, "--memory", "70MB")  # So the run waits, and none of its steps is promised room on the large disks.
         labs.operate("submit", "--ic", f"{model}:n={particles}", "--accuracy", 0.01, "--steps", steps)
-        restart_with("--disk", disk)
+        restart_with(labs, "--disk", disk)
         yield labs
 
 

@@ -7,8 +7,8 @@ import time
 import pytest
 
 from support.program import wait_until
-from support.stored_steps import (largest_run, lose, overfilled_pool, pool_of, read_a_shown_step, status_of,
-                                  submit_largest_run_and_lose, wait_for_step)
+from support.stored_steps import (largest_run, lose, overfilled_pool, pool_of, read_a_shown_step, restart_with,
+                                  status_of, submit_largest_run_and_lose, wait_for_step)
 
 
 def test_a_step_that_a_status_shows_can_be_read_beside_a_run_that_fills_the_disks(tmp_path):
@@ -50,7 +50,7 @@ def test_a_shown_step_comes_back_beside_the_largest_run_that_is_accepted(tmp_pat
         labs.advance(10)
 
 
-def test_a_track_and_a_force_check_go_through_owed_steps(tmp_path):
+def test_a_track_and_a_force_check_go_through_evicted_steps(tmp_path):
     with pool_of(tmp_path, "abcd", "--disk", "40MB") as labs:
         labs.operate("submit", "--ic", "plummer:n=20000,seed=3", "--accuracy", 0.01)
         labs.advance(100)
@@ -67,7 +67,7 @@ def test_a_track_and_a_force_check_go_through_owed_steps(tmp_path):
         assert (alone["times"][0], alone["coordinates"][0]) == (track["times"][0], track["coordinates"][0])
 
 
-def test_a_track_through_several_owed_steps_is_answered_while_the_run_advances(tmp_path):
+def test_a_track_through_several_evicted_steps_is_answered_while_the_run_advances(tmp_path):
     with pool_of(tmp_path, "abcd", "--disk", "40MB") as labs:
         labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
         labs.advance(30)
@@ -93,16 +93,40 @@ def test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost(tmp_p
         labs.advance(3)
 
 
-@pytest.mark.parametrize("names, lost, particles", [("abcde", "de", 148800), ("abc", "c", 74100)])
-def test_shown_steps_come_back_beside_an_oversized_run_after_a_third_of_the_servers_are_lost(tmp_path, names, lost, particles):
+@pytest.mark.parametrize("names, lost, particles", [("abcde", "de", 148800), ("abc", "c", 74100), ("abcdef", "def", 187500)])
+def test_an_oversized_run_goes_on_after_losses_and_its_shown_step_comes_back_with_room(tmp_path, names, lost, particles):
     with overfilled_pool(tmp_path, names, "25MB", particles) as labs:
         lose(labs, lost)
-        for _ in range(2):
-            shown = status_of(labs)
-            wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks", 30)
-            assert b"no room to recompute" not in labs.request("a", f"/v1/steps/{shown['step']}").body
-            assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
-        labs.advance(3)
+        shown = status_of(labs)
+        path = f"/v1/steps/{shown['step']}"
+        wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks", 30)
+        while status_of(labs)["step"] < shown["step"] + 20:
+            assert labs.request("a", path).status in (200, 503)
+        restart_with(labs, "--disk", "200MB")  # The lease outlasts that, since the pool's clock stands still.
+        assert final_answer(labs, path)["digest"] == shown["digest"]
+
+
+def test_steps_that_were_shown_long_ago_come_back_in_a_healthy_pool(tmp_path):
+    with pool_of(tmp_path, "abcd", "--disk", "20MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01, "--substeps", 4, "--steps", 1900)
+        time.sleep(10)
+        shown = status_of(labs)
+        time.sleep(25)
+        assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
+        assert count_waits_for_room(labs) == 0
+
+
+def require_a_shown_step(labs):
+    """It may take longer than one request waits, but nothing else may be in its way."""
+    shown = status_of(labs)
+    wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks", 30)
+
+    def ask(name, path):
+        answer = labs.request(name, path)
+        assert answer.status == 200 or b"is being recomputed" in answer.body, answer.body
+        return answer
+
+    assert final_answer(labs, f"/v1/steps/{shown['step']}", ask)["digest"] == shown["digest"]
 
 
 def count_waits_for_room(labs):
@@ -118,17 +142,18 @@ def test_a_reader_does_not_make_the_largest_run_wait_after_a_server_is_lost(tmp_
         assert count_waits_for_room(labs) == before
 
 
-def test_the_largest_run_need_not_make_way_for_a_reader_after_two_servers_of_five_are_lost(tmp_path):
+def test_a_shown_step_comes_back_beside_the_largest_run_after_two_servers_of_five_are_lost(tmp_path):
     with pool_of(tmp_path, "abcde", "--disk", "25MB") as labs:
         submit_largest_run_and_lose(labs, "de")
-        assert b"no room" not in read_a_shown_step(labs).body
-        assert not any("the run waits for room meanwhile" in labs.log(name).read_text() for name in "abc")
+        require_a_shown_step(labs)
+        labs.advance(3)
 
 
 def test_a_shown_step_comes_back_beside_the_largest_run_after_three_servers_of_six_are_lost(tmp_path):
     with pool_of(tmp_path, "abcdef", "--disk", "25MB") as labs:
         submit_largest_run_and_lose(labs, "def")
-        assert b"no room to recompute" not in read_a_shown_step(labs).body
+        require_a_shown_step(labs)
+        labs.advance(3)
 
 
 def test_the_room_for_shown_steps_goes_neither_to_a_longer_run_nor_to_a_later_one(tmp_path):

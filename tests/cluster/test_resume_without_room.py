@@ -1,10 +1,9 @@
-"""A stopped run should not go on in room that other runs have been given."""
+"""A stopped run does not go on in room that other runs have been given."""
 
 import itertools
 
-from support.known_issue import known_issue
 from support.program import wait_until
-from support.stored_steps import pool_of
+from support.stored_steps import get_json, pool_of
 
 
 def test_a_stopped_run_whose_room_is_taken_is_not_extended(tmp_path):
@@ -19,10 +18,12 @@ def test_a_stopped_run_whose_room_is_taken_is_not_extended(tmp_path):
 
     with pool_of(tmp_path, "abc", "--disk", "200MB") as labs:
         assert has_run(450000, 500)
-        labs.operate("stop", "--run", "run-0")
+        for command in "stop", "resume", "stop":
+            labs.operate(command, "--run", "run-0")
         for particles in 400000, 100000:
             while has_run(particles, 1):
                 pass
-        resumed = labs.operate("resume", "--run", "run-0", "--steps", 1000, check=False)
-        with known_issue("resume-skips-the-check-of-room"):
-            assert resumed.returncode != 0
+        for flags in ("--steps", 1000), ("--steps", 300), ():
+            assert "MB of disk space" in labs.operate("resume", "--run", "run-0", *flags, check=False).stderr
+        run = get_json(labs, "/v1/runs/run-0/status")["run"]
+        assert (run["state"], run["last_step"]) == ("stopped", 500)
