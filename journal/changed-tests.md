@@ -694,3 +694,6 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
   - After two of five or three of six servers are lost, the largest run's shown step must come back with its digest. Before, only one refusal was forbidden. The recheck of 002f2ee5 is strict again too.
   - `test_late_release_without_a_number.py` demanded what P331 forbids, and is removed. The test of a release that may be late now also demands that the step is still stored after 50 s. It then has full disks evict the step, where it waited for that.
   - The test of `resume` is no longer an expected failure, and also tries a plain `resume`, a lower last step, and a `resume` just after a `stop`.
+- Expected failures that show only sometimes got versions that always do ("Show expected failures in virtual time too"). They are those of 87e69c3a, but the real pools stay beside them, and so do the flood's rate, the tests of gaps and the test of 4,000 runs. Review: pending.
+  - The tests of `leave --dir` and of an expired invitation must now fail in every run. The second pauses the honest servers for that.
+  - The campaign with seed 213 left the expected failures, and must pass. That with seed 306 excuses only a wait for lost steps, where it excused any failure, even a wrong digest. Both still run only on request.

@@ -3,8 +3,9 @@
     with known_issue("NAME"):  # From support.known_issue. The bug is that of journal/bug-NAME.md.
         assert ...
 
-Only that assertion is expected to fail. Give `always=False` if the bug does not show in every run. The README lists these
-bugs. When one is fixed, its test moves to the folder of its subject, without the `with`."""
+Only that assertion is expected to fail. Give `always=False` if the bug does not show in every run, and add a version
+in virtual time that does: in the simulator (support/simulator.py), or as a unit test here (support/known_issue.h). The
+README lists these bugs. When one is fixed, its test moves to the folder of its subject, without the `with`."""
 
 import inspect
 from pathlib import Path

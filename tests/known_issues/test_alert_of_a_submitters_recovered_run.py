@@ -5,6 +5,7 @@ import time
 from support.known_issue import known_issue
 from support.program import driftwell
 from support.runs import Runs
+from support.simulator import finds
 
 
 def test_a_submitter_brings_back_its_replaced_run_without_an_alert(start_pool, tmp_path):
@@ -25,3 +26,9 @@ def test_a_submitter_brings_back_its_replaced_run_without_an_alert(start_pool, t
         time.sleep(0.2)
     with known_issue("submitters-recovered-run-raises-an-alert", always=False):
         assert not alerts
+
+
+def test_the_same_in_virtual_time():
+    is_broken = finds("a submitter's run raises an alert for others", "submitters-run-brought-back")
+    with known_issue("submitters-recovered-run-raises-an-alert"):
+        assert not is_broken

@@ -9,6 +9,7 @@ from floods import id_list
 from support.flooding import Flood, Flooding
 from support.known_issue import known_issue
 from support.program import wait_until
+from support.simulator import finds
 from support.stored_steps import pool_of, status_of
 
 MEMORY = 160_000_000
@@ -52,3 +53,9 @@ def test_a_replay_does_not_stop_a_run_that_takes_over_half_of_the_memory(tmp_pat
         labs.operate("query", "replay", "--step", 2)
         with known_issue("replay-stops-a-large-run", always=False):
             assert epochs() == before, "the run was suspended"
+
+
+def test_a_replay_does_not_stop_such_a_run_in_virtual_time():
+    is_broken = finds("a replay suspends the run", "replay-beside-a-large-run")
+    with known_issue("replay-stops-a-large-run"):
+        assert not is_broken

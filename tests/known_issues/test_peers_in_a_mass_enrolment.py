@@ -8,6 +8,7 @@ import pytest
 
 from support.known_issue import known_issue
 from support.program import BINARY
+from support.simulator import finds
 
 
 @pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"), reason="it needs DRIFTWELL_LONG_TESTS=1")
@@ -20,3 +21,9 @@ def test_no_server_has_too_many_peers():
     peers = int(re.search(r"^start .* most peers (\d+)", start)[1])
     with known_issue("too-many-peers-in-a-mass-enrolment", always=False):
         assert peers <= 128
+
+
+def test_no_server_has_too_many_peers_while_200_enrol():
+    is_broken = finds("a server has too many peers", "mass-enrolment", "--servers", 200, "--particles", 400)
+    with known_issue("too-many-peers-in-a-mass-enrolment"):
+        assert not is_broken
