@@ -18,12 +18,12 @@ from support.stored_steps import (get_json, largest_run, lose, pool_of, return_o
                                   wait_for_step)
 
 Figures = dict[str, object]
-READING_S = 90
+READING_S = 70
 
 
 def bytes_without_queries(folder: Path) -> Figures:
     """Two million particles for each server, on disks of 4 GiB."""
-    particles, first, last = 6_000_000, 20, 150
+    particles, first, last = 6_000_000, 20, 120
     with pool_of(folder, "abc", "--disk", "4GiB") as labs:
         labs.operate("submit", "--ic", f"merger:n={particles},seed=1", "--steps", last)
         wait_for_step(labs, last)
