@@ -34,3 +34,29 @@ The largest run that `submit` accepts is the same as before, since the three ste
 A restored step lies in the replay and in its run at once, so it needs 1.6 steps of room where the replay of an owed step needed 1.25. A claim has two.
 Without waypoints, and with nobody reading `latest`, a shown step of a fast run on tight disks can be 45 s of computing from the nearest stored one. It was 6 s.
 
+## What it gains
+
+`bench/small_disks.py` ran a412eb5d and f48b12ad in turn, three times each, on a quiet machine with 32 cores. The first four pools have the largest run that disks of 25 MB accept, and a reader who asks for shown steps for 70 s.
+
+| Pool | a412eb5d | With leases |
+|---|---|---|
+| Healthy: the second wait for a step from 20 s before | 10 s | **25 s,** with one 503 |
+| The same pool's steps meanwhile, in a window that the last read lengthens | 357 to 366 | 435 to 466 |
+| One server of four lost: a typical wait for a step from 3 s before | 6.6 s | 3.5 s |
+| Two of five lost | 7.0 s | 3.6 s |
+| Three of six lost | 7.2 s | **9.8 s** |
+| The same pool's steps, and its waits for room | 129 to 134, with 13 to 21 waits | 197 to 215, with 0 to 1 |
+| Seven servers, two disks emptied: 32 to 48 kept steps are back after | 30, 39 and 45 s | 18, 21 and 23 s |
+
+The last row is the gain of restoring independent stretches at the same time, since no lease has a part in it. The waits for room are counted from the pool's start, so the one that is left may be that of the losses.
+
+**The bytes written did not show a gain on real servers.** With two million particles a server on 4 GiB, both wrote 7.4 to 7.6 bytes a particle and step. But the steps took 1.2 s and the run ended at step 120, which is too slow and too short for the waypoints that had written 13.6.
+In the model of `visitor_room_test.cpp`, ten minutes with steps of 0.6 s now write 7.7 bytes.
+
+In that model's working day on 8 GiB, 9, 17 and 99 of 11,900 queries need a replay, with steps of 1.4, 1 and 0.7 s.
+
+## What was not done
+
+- **The campaign with seed 306 was not run again,** so [its bug](bug-many-lost-steps-come-back-slowly.md) stays open. One long stretch can still be computed only from its two ends.
+- **A client's replay still [borrows the run's memory](bug-replay-stops-a-large-run.md).** That of an evicted step no longer does.
+- **[`leave --dir`](bug-local-leave-makes-one-copy.md)** needs a departure that knows whether the server will be back.
