@@ -651,7 +651,7 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 A model that wrote none of these changes gave the verdicts, by reading the diffs. It ran only the old tests of the shared halo, the two discs and the compact satellites against the tracked systems, and pytest's collection of tests.
 
 - The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order. Since 065061cf and 86e2978f that loss is a known issue, with expected failures at the old limits, and the discs' centres are checked again, to 0.25 in place of 0.2.
-  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bug-overlapping-clumps-are-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
+  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bugs/overlapping-clumps-were-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
   - The three diffuse satellites and the swarm of clumps of 15 particles are tested only with `sources`. They are no longer promised without.
   - The four expected failures became ordinary tests with the same limits. The wide satellite is named, and must now have its own mass too.
   - The test of a branch's cached answers uses a model without galaxy numbers, since a galaxy's group no longer depends on `since`.
@@ -697,3 +697,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - Expected failures that show only sometimes got versions that always do ("Show expected failures in virtual time too"). They are those of 87e69c3a, but the real pools stay beside them, and so do the flood's rate, the tests of gaps and the test of 4,000 runs. Review: pending.
   - The tests of `leave --dir` and of an expired invitation must now fail in every run. The second pauses the honest servers for that.
   - The campaign with seed 213 left the expected failures, and must pass. That with seed 306 excuses only a wait for lost steps, where it excused any failure, even a wrong digest. Both still run only on request.
+- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). Review: pending
