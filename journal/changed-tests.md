@@ -691,7 +691,7 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The system tests of owed steps became those of evicted ones ("Test evicted steps on real pools"). Review: pending.
   - **The promise is narrower** in one: beside an oversized run after losses, a shown step had to come back while the run made way. Now the run must go on, the step may get only a 200 or a 503, and it must come back with its digest once the disks are larger. That test also has both pools of `test_no_room_to_recompute.py`, which is removed.
   - `test_owed_steps_come_late.py` accepted any outcome. Its pool must now give the step with its digest in the end, and the run must never wait.
-  - After two of five or three of six servers are lost, the largest run's shown step must come back with its digest. Before, only one refusal was forbidden. The recheck of 002f2ee5 is strict again too.
+  - After two of five or three of six servers are lost, the largest run's shown step must come back with its digest. Before, only one refusal was forbidden. After two of five, the run must not wait for room during the read, where it only must not make way. The recheck of 002f2ee5 is strict again too.
   - `test_late_release_without_a_number.py` demanded what P331 forbids, and is removed. The test of a release that may be late now also demands that the step is still stored after 50 s. It then has full disks evict the step, where it waited for that.
   - The test of `resume` is no longer an expected failure, and also tries a plain `resume`, a lower last step, and a `resume` just after a `stop`.
 - Expected failures that show only sometimes got versions that always do ("Show expected failures in virtual time too"). They are those of 87e69c3a, but the real pools stay beside them, and so do the flood's rate, the tests of gaps and the test of 4,000 runs. Review: pending.

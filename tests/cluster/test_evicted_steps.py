@@ -145,7 +145,9 @@ def test_a_reader_does_not_make_the_largest_run_wait_after_a_server_is_lost(tmp_
 def test_a_shown_step_comes_back_beside_the_largest_run_after_two_servers_of_five_are_lost(tmp_path):
     with pool_of(tmp_path, "abcde", "--disk", "25MB") as labs:
         submit_largest_run_and_lose(labs, "de")
+        before = count_waits_for_room(labs)
         require_a_shown_step(labs)
+        assert count_waits_for_room(labs) == before
         labs.advance(3)
 
 

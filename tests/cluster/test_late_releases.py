@@ -15,9 +15,8 @@ from support.stored_steps import get_json, pool_of, restart_with, status_of, wai
 @pytest.mark.parametrize("route, step", [("pin", 2), ("replay", 2), ("replay", 3)])
 def test_a_release_ends_the_pin_that_it_names_and_no_other(tmp_path, route, step):
     """Step 3 is stored only if the disks have room for the recent steps, and these disks are too small."""
-    with pool_of(tmp_path, "abc") as labs:
-        restart_with(labs, "--disk", "40MB")
-        labs.operate("submit", "--name", "small", "--ic", "plummer:n=300,seed=1", "--steps", 200, "--keep-every", 2)
+    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 200, "--keep-every", 2)
         wait_for_step(labs, 200)
         wait_until(lambda: status_of(labs)["oldest"] > step, "the recent steps to go")
         url = f"{labs.servers['a'].url}/v1/steps/{step}"
@@ -62,8 +61,9 @@ def test_a_release_without_a_number_ends_a_pin_that_was_renewed(tmp_path):
 @pytest.mark.parametrize("route", ["pin", "replay"])
 def test_a_step_is_answered_for_its_pins_time_after_a_release_that_may_be_late(tmp_path, route):
     """A release that a proxy has held up reaches the server as the same bytes as a new one."""
-    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
-        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 3 if route == "pin" else 200)
+    with pool_of(tmp_path, "abc") as labs:
+        restart_with(labs, "--disk", "40MB")
+        labs.operate("submit", "--name", "small", "--ic", "plummer:n=300,seed=1", "--steps", 3 if route == "pin" else 200)
         wait_for_step(labs, 3 if route == "pin" else 200)
 
         def insist(method, path):
