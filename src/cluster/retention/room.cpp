@@ -166,9 +166,15 @@ double PoolRoom::spare_bytes(RunId run) const {
 }
 
 double PoolRoom::slots_for_thinned_steps(RunId run) const {
-  const double left_over = taken(Rank::served, std::not_fn(is_requested));
-  const double slots = (spare_bytes(run) - bytes_of_recent_steps() - left_over) / step_bytes(run);
-  return inputs_.disks.tight ? std::min(slots, free_slots(run)) : slots;
+  const double left = spare_bytes(run) - bytes_of_recent_steps() - taken(Rank::served, std::not_fn(is_requested));
+  if (!inputs_.disks.tight) return left / step_bytes(run);
+  // They lie where the kept steps do, which may have to include the smallest disk.
+  const uint64_t usable = inputs_.disks.usable_bytes;
+  const uint64_t particles = particles_in(history_of(inputs_.histories, run));
+  const uint64_t reachable =
+      inputs_.reachable_bytes ? inputs_.reachable_bytes(*find_run(inputs_.config, run), particles) : usable;
+  const double out_of_reach = kReadersShare * static_cast<double>(usable - std::min(reachable, usable));
+  return std::min((left - out_of_reach) / step_bytes(run), free_slots(run));
 }
 
 // What the limit leaves beside the settings of the submitter's runs, and the recent steps of its other runs.
