@@ -117,6 +117,14 @@ void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected)
   context_.clock.after({}, lifetime_.guard([this] { prepare_next_epoch(); }));
 }
 
+void Leader::do_without(const std::set<ServerId>& servers, const std::string& why) {
+  if (!in_epoch()) return reopen(why, servers);
+  const std::string obstacle = takeovers_.drop(servers, why);
+  if (obstacle.empty()) return;
+  spdlog::debug("No server is dropped from the epoch, as {}", obstacle);
+  reopen(why, servers);
+}
+
 void Leader::prepare_next_epoch() {
   if (stage_ == Stage::stopped) return;
   DW_CHECK(stage_ == Stage::ending);
@@ -158,6 +166,7 @@ void Leader::resign(Campaign::Outcome lost, bool retires) {
 void Leader::take(uint32_t stint, pb::Report report) {
   if (!is_running()) return;
   if (stint == 0 && report.has_acked()) {
+    if (report.take() != leader_epoch_->take) return;
     for (const pb::DiskReport& disk : report.acked().disks()) {
       disks_.take(disk);
       usage_.take(disk);
@@ -175,7 +184,11 @@ void Leader::take(const pb::Request& request, const net::Responder& responder, n
 }
 
 LogReplicator::Handlers Leader::replicator_handlers() {
-  return {.announce = std::bind_front(&Session::announce, parts_.session.get()),
+  return {.announce =
+              [this](pb::Message message) {
+                message.set_take(leader_epoch_->take);
+                leader_epoch_->session.announce(std::move(message));
+              },
           .fail = std::bind_front(&Session::fail, parts_.session.get()),
           .before_append =
               [this] {
@@ -202,6 +215,8 @@ AuditJudge::Handlers Leader::audit_handlers() {
 }
 
 void Leader::committed() {
+  if (const std::optional<Version> version = replicator().committed_version())
+    std::erase_if(leader_epoch_->dropped_at, [&](const auto& entry) { return entry.second < version->step; });
   runs_.review();
   dismissals_.dismiss_departed();
   review_.review_epoch();

@@ -28,6 +28,8 @@
 #define TRUST_ORDERS 0
 #define PRE_VOTES    0  /* Whether a server may learn an entry without standing in an epoch. */
 #define EXCUSES      0  /* Whether a server may acknowledge an append before it has synced it. */
+#define TAKES        0  /* Whether servers may be dropped with an append in flight, and may rejoin their epoch. */
+#define ABSENT       0  /* How many members a cold start may do without. */
 #define BUG          none
 #define OVERLAPS     1  /* Whether anything else may happen during an election. */
 #define ASSUMES_A_COPY  1
@@ -45,7 +47,8 @@ mtype = {
   promise_not_synced, no_epoch_fence, no_joint_majority, change_in_one_append,
   no_catch_up_rule, caught_up_before_the_commit, promises_not_repeated, seen_membership_ignored,
   newest_entry_not_learned, witness_spared, plan_for_an_earlier_incarnation, minority_has_synced,
-  released_too_early, lost_majority_goes_on, refilled_before_the_commit, trust_disks_undone
+  released_too_early, lost_majority_goes_on, refilled_before_the_commit, trust_disks_undone,
+  dropped_too_early, excuses_outlast_a_drop, rejoined_counts_as_confirmed, too_many_absent
 };
 #define PLANTED(bug) (BUG == bug)
 
@@ -71,7 +74,8 @@ mtype = {
 
 /* These judge a part of the answers to the prepare round of epoch e (Campaign::has_quorum). */
 #define SOUND(e, set) ((set) & (PLANTED(no_catch_up_rule) -> ~emptied[e] : witnesses[e]) & ~doubting[e])
-#define IS_EVERYONE(e, set) ((LISTED(entry[e]) & ~((set) & ~doubting[e])) == 0 && \
+#define IS_EVERYONE(e, set) (COUNT(LISTED(entry[e]) & ~(set)) <= ABSENT + PLANTED(too_many_absent) && \
+                             (LISTED(entry[e]) & (set) & doubting[e]) == 0 && \
                              (!HAS_LOST_A_MAJORITY(entry[e], emptied[e]) || PLANTED(lost_majority_goes_on)))
 #define HAS_QUORUM(e, set, is_trusted) (HAS(set, leader[e]) && IS_MAJORITY(entry[e], set) && \
                                         (KNOWS_EVERYTHING(entry[e], SOUND(e, set)) || IS_EVERYONE(e, set) || is_trusted))
@@ -144,13 +148,14 @@ inline check_promise() {
 
 /* ---- What is assumed ---- */
 
-/* One sound disk of a member has the newest confirmed entry. The search leaves every path on which that fails. */
+/* More members have the newest confirmed entry on sound disks than a cold start may do without. The search leaves every
+ * path on which that fails. */
 bool is_covered = true;
 inline review_cover() {
   holders = 0;
   for (i : 0 .. SERVERS - 1) { holders = holders | (DESCENDS(synced_config[i], confirmed) << i) }
   is_covered = !ASSUMES_A_COPY || old_disks + empty_disks == 0 || confirmed == 0 ||
-               (holders & before[confirmed] & after[confirmed]) != 0
+               COUNT(holders & before[confirmed] & after[confirmed]) > ABSENT
 }
 
 /* ---- A server (voter.cpp, metadata_log.cpp, vote.cpp and driver/session.cpp) ---- */
@@ -321,7 +326,7 @@ inline open_epoch(serial) {
  * needs no leader, though its last messages may still arrive. */
 #define IS_SPENT(e) ((stage[e] == OPEN && entry[e] + 1 == FIRST(e + 1)) || \
                      (stage[e] == APPENDING && (tree[e] & ~acked[e] & ~followers[e]) != 0 && \
-                      !PLANTED(plan_for_an_earlier_incarnation)))
+                      !TAKES && !PLANTED(plan_for_an_earlier_incarnation)))
 inline tidy() {
   electing = 0;
   for (i : 0 .. EPOCHS - 1) {
@@ -460,6 +465,20 @@ init {
        ACTION(HAS_LEADER(e) && MAY_ISSUE && HAS(tree[e], s) && s != leader[e] &&
               IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(released_too_early) -> tree[e] : committed_tree[e])))
          printf("Server %d is released from epoch %d\n", s, e); DROP(tree[e], s) END
+#if TAKES
+       /* Takeovers::drop. Whoever has acknowledged without syncing must do so again. */
+       ACTION(HAS_LEADER(e) && stage[e] > PREPARING && HAS(tree[e], s) && s != leader[e] &&
+              IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(dropped_too_early) -> tree[e] : committed_tree[e])))
+         printf("Server %d is dropped from epoch %d\n", s, e);
+         DROP(tree[e], s); DROP(synced[e], s);
+         acked[e] = (PLANTED(excuses_outlast_a_drop) -> acked[e] & ~BIT(s) : synced[e]);
+         committed_tree[e] = committed_tree[e] & ~(!PLANTED(rejoined_counts_as_confirmed) << s) END
+       ACTION(stage[e] == APPENDING && HAS(tree[e] & ~acked[e] & followers[e], s) && config[s] == entry[e])
+         printf("Server %d acknowledges entry %d again\n", s, entry[e]); save(s); ADD(acked[e], s); ADD(synced[e], s) END
+       ACTION(HAS_LEADER(e) && MAY_ISSUE && !HAS(tree[e] | (committed_tree[e] * !PLANTED(rejoined_counts_as_confirmed)), s) &&
+              e + 1 >= promised[s])
+         printf("Server %d rejoins epoch %d\n", s, e); promise(); ADD(tree[e], s) END
+#endif
        :: else -> s = 0; e = 0
        fi
     fi

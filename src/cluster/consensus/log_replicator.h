@@ -77,6 +77,10 @@ class LogReplicator {
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
   // Whether the server may be taken out of the participants while the epoch goes on.
   bool may_release(ServerId server) const;
+  // Whether the trees may lose these servers at once, even with an append in flight.
+  bool may_drop(const std::set<ServerId>& servers) const;
+  // Goes on with the trees of these mended plans, and sends the append in flight again.
+  void drop(const std::set<ServerId>& servers, const std::map<Step, std::shared_ptr<const Plan>>& plans);
   // Whether the next append will go to this server.
   bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
   bool is_appending() const { return in_flight_.has_value(); }
@@ -94,6 +98,7 @@ class LogReplicator {
   void update_membership(const std::set<ServerId>& tree);
   void enrol_participants(const std::set<ServerId>& tree);
   void enrol_participant(ServerId server);
+  void note_taken_in(pb::MemberEntry& member) const;
   std::set<uint64_t> catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
   void add_steps(pb::Append& append);
 
@@ -126,6 +131,7 @@ class LogReplicator {
     std::vector<Task> waiters;
     std::map<RunId, Step> history_ends;
     bool amends = false;
+    pb::Message message;
   };
   uint64_t number_ = 0;
   int64_t issued_on_ = 0;  // The date of the last append, by this server's clock.

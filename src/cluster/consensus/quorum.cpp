@@ -67,14 +67,15 @@ bool knows_everything(const pb::ClusterConfig& config, const Participants& prese
 }
 
 bool may_leave_tree(const pb::ClusterConfig& config, const std::set<ServerId>& tree, std::set<ServerId> confirmed,
-                    ServerId server) {
-  std::erase_if(confirmed, [&](ServerId id) { return id == server || !tree.contains(id); });
+                    const std::set<ServerId>& servers) {
+  std::erase_if(confirmed, [&](ServerId id) { return servers.contains(id) || !tree.contains(id); });
   return is_majority(config, confirmed);
 }
 
 bool is_replaced(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
   const pb::MemberEntry* member = find_member(config, id_of(status.server()));
-  return member && status.committed_epoch() < member->taken_in_epoch();
+  return member && ConfigVersion(status.committed_epoch(), status.committed_revision()) <
+                       ConfigVersion(member->taken_in_epoch(), member->taken_in_revision());
 }
 
 bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& present) {

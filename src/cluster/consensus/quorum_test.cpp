@@ -56,9 +56,9 @@ class QuorumTest : public testing::Test {
 // Otherwise c, d and e may have elected another leader, and d may have forgotten that with its disk.
 TEST_F(QuorumTest, ANewcomerCannotStandInForALeavingServerUntilBothHaveAcknowledgedOneAppend) {
   const std::set<ServerId> opening = ids_of(servers("abc", "")), with_newcomer = ids_of(servers("abc", "d"));
-  EXPECT_FALSE(may_leave_tree(config_, with_newcomer, opening, server_id("c")));
-  EXPECT_TRUE(may_leave_tree(config_, with_newcomer, with_newcomer, server_id("c")));
-  EXPECT_FALSE(may_leave_tree(config_, ids_of(servers("abd", "")), with_newcomer, server_id("b")));
+  EXPECT_FALSE(may_leave_tree(config_, with_newcomer, opening, {server_id("c")}));
+  EXPECT_TRUE(may_leave_tree(config_, with_newcomer, with_newcomer, {server_id("c")}));
+  EXPECT_FALSE(may_leave_tree(config_, ids_of(servers("abd", "")), with_newcomer, {server_id("b")}));
 }
 
 TEST_F(QuorumTest, ARestartedServerProvesNothingInAnyLabUnlessEveryMemberIsPresent) {

@@ -147,6 +147,8 @@ bool Dismissals::may_go(ServerId server) const {
   // Its copies are not needed once a step has been stored without it. But while the newest step of any run is being
   // recomputed, it may have one of the two.
   if (lead_.coordinator() && !replicator.committed_version()) return false;
+  if (departures_.is_removal(server) && lead_.epoch()->dropped_at.contains(server) && lead_.steps_under_way())
+    return false;
   const auto recomputes_newest = [&](const auto& entry) {
     const pb::Run* run = find_run(lead_.config(), entry.first);
     const StepCoordinator* coordinator = lead_.coordinator_of(entry.first);

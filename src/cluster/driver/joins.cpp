@@ -72,8 +72,10 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
     const bool restarted = lead_.participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
     if (restarted || promised > lead_.number() || (promised == lead_.number() && join_request.orphaned())) {
-      lead_.reopen(
-          fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(lead_.config(), path)));
+      const std::string why =
+          fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(lead_.config(), path));
+      // A process that leaves the epoch takes all that are beneath it along.
+      restarted ? lead_.do_without({from}, why) : lead_.reopen(why);
     }
   } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
@@ -155,9 +157,10 @@ void Joins::welcome() {
 
   leader_epoch.welcoming = true;
   pb::Poll::Question question = question_from(context_, metadata_, pb::Poll::PREPARE, lead_.number());
+  question.set_take(leader_epoch.take);
   state_tails(question, *metadata_.config(), metadata_.histories());
-  const auto done = leader_epoch.lifetime.guard(
-      [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
+  const auto done = leader_epoch.lifetime.guard([this, asked = pending_joins_, term = question.take()](
+                                                    const pb::Answers& answers) { take_in(asked, term, answers); });
   PollTargets targets;
   for (const ServerId id : pending_joins_) targets[id].contact = polls_.target_for(id).contact;
   polls_.ask(question, targets, done);
@@ -217,7 +220,7 @@ void Joins::climb_toward(const net::Path& path, const pb::NodeStatus& node_statu
                            describe(lead_.config(), path)));
 }
 
-void Joins::take_in(const std::set<ServerId>& asked, const pb::Answers& answers) {
+void Joins::take_in(const std::set<ServerId>& asked, uint32_t term, const pb::Answers& answers) {
   LeaderEpoch& leader_epoch = *lead_.epoch();
   leader_epoch.welcoming = false;
   for (const ServerId id : asked) pending_joins_.erase(id);
@@ -235,6 +238,7 @@ void Joins::take_in(const std::set<ServerId>& asked, const pb::Answers& answers)
     spdlog::info("{} joins the running epoch", node_status.server().name());
     context_.event("server joined without a pause");
     health_.add(node_status.server());
+    leader_epoch.terms[id] = term;
     leader_epoch.participants[id] = std::move(node_status);
   }
   note_newcomers();

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "cluster/consensus/log_replicator.h"
+#include "cluster/driver/plan_mender.h"
 #include "cluster/driver/planner.h"
 #include "cluster/driver/session.h"
 
@@ -28,6 +29,7 @@ class StepCoordinator {
     Session& session;
     LogReplicator& replicator;
     const Participants& participants;
+    const std::map<ServerId, uint32_t>& terms;
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
@@ -41,6 +43,15 @@ class StepCoordinator {
   void take(pb::Report report);
   // Plans the next step if it is due. Call it whenever anything changes.
   void proceed();
+
+  struct Mending {
+    PlanMender mender;
+    std::map<Step, std::shared_ptr<const Plan>> plans;  // From the committed step on.
+  };
+  // Changes nothing. Throws Error if the stint cannot go on without the mender's servers.
+  Mending mend(PlanMender mender) const;
+  // Goes on under the mended plans, in a new take.
+  void take_over(uint32_t take, const Mending& mending);
 
   // Begins no more steps.
   void hold() { held_ = true; }
@@ -81,15 +92,24 @@ class StepCoordinator {
   uint32_t substeps() const { return physics_.substeps; }
   const Version& start() const { return start_; }
   Step planned() const { return planned_; }
+  // The newest step that is known to be on all of its holders. The start must be.
+  Step stored() const { return checked_ - 1; }
   // Every server has computed the steps up to this one.
   Step observed() const { return observed_; }
   const Planned& latest() const { return latest_; }
   Instant last_progress() const { return last_progress_; }
 
  private:
+  struct Announced {
+    std::shared_ptr<const Plan> plan;
+    pb::StepPlan notes;  // What its message has said besides the plan and the servers.
+  };
+
   const pb::Run& run() const;  // Its ID is 0 once it is suspended or gone.
   const History& history() const { return parts_.metadata.history(start_.run); }
+  void mend_late_plan(Planned& planned);
   void announce(Planned planned);
+  void announce(pb::Message message);
   void add_groups(const Plan& plan, pb::StepPlan& step_plan) const;
   void check_stored();
   void note_finished(const pb::Report::Loads& loads);
@@ -115,8 +135,12 @@ class StepCoordinator {
   Work work_;
   std::optional<std::pair<Step, std::string>> fail_at_;
 
-  std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.
-  std::vector<Bytes> previews_;                        // Of the step after the newest planned.
+  uint32_t take_ = 0;
+  uint32_t repeated_in_ = 0;               // See pb::StepPlan.
+  std::optional<PlanMender> late_mender_;  // For the plan that the balancer was making when servers were dropped.
+  std::map<Step, Announced> plans_;        // From the committed step on.
+  std::shared_ptr<const Plan> as_stored_;  // The plan under which the newest checked step was reported.
+  std::vector<Bytes> previews_;            // Of the step after the newest planned.
   std::map<Step, pb::Report::Loads> loads_;
   std::map<Step, pb::Report::Stored> stored_;
   std::vector<Observation> observations_;
