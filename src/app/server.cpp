@@ -44,7 +44,6 @@ using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
-constexpr Duration kLongestHandoverOfAGuest = 18s;  // Slurm kills a job 30 s after SIGTERM.
 constexpr Duration kLongestElection = 10s;          // A handover outlasts a change of leader, but not an outage.
 constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
@@ -369,7 +368,7 @@ class Server {
   void begin_leaving() {
     if (std::exchange(leaving_, true)) return spdlog::info("the handover goes on; SIGINT would end it at once");
     spdlog::info("handing this server's work over");
-    loop_.after(config_.is_guest ? kLongestHandoverOfAGuest : kLongestHandover,
+    loop_.after(config_.is_guest ? Duration(kLongestHandoverOfAGuest) : kLongestHandover,
                 [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
     ask_to_leave();
   }

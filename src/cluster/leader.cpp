@@ -45,7 +45,6 @@ void Leader::open(Campaign::Outcome won) {
   leader_epoch_->opened = context_.now();
   joins_.announce_backlogs(won.present);
   runs_.open_epoch(std::move(won.present));
-  leader_epoch_->seen = ids_of(participants());
   if (const std::optional<Duration> wait = joins_.await_backlogs()) {
     stage_ = Stage::ending;
     return context_.clock.after(*wait, lifetime_.guard([this] { prepare_next_epoch(); }));
@@ -238,6 +237,7 @@ void Leader::tick(bool was_paused) {
   leader_epoch_->storage->tick(steps_under_way());
   if (was_paused && coordinator()) leader_epoch_->opened = context_.now();  // No run has stalled meanwhile.
   runs_.review();
+  takeovers_.review_departures();
   joins_.review_votes();
   joins_.welcome();
   dismissals_.dismiss_departed();

@@ -112,7 +112,6 @@ PLANTED_BUGS = {
     "refilled_before_the_commit": Bounds("ABC", (2, 1, 1), restarts=2, empty=2, assumes_a_copy=False),
     "trust_disks_undone": Bounds("ABC", (1, 2, 1, 1), restarts=1, empty=1, orders=1),
     "dropped_too_early": Bounds("ABC", (2, 1), restarts=1, old=1, takes=True),
-    "excuses_outlast_a_drop": Bounds("ABC", (2, 1), restarts=2, excuses=True, takes=True),
     "rejoined_counts_as_confirmed": Bounds("ABC", (2, 1), restarts=1, old=1, takes=True),
     "too_many_absent": Bounds("ABC", (2, 1), restarts=1, old=1),
     "contested_tail_not_asked_again": TAILS,

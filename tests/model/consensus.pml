@@ -48,7 +48,7 @@ mtype = {
   no_catch_up_rule, caught_up_before_the_commit, promises_not_repeated, seen_membership_ignored,
   newest_entry_not_learned, witness_spared, plan_for_an_earlier_incarnation, minority_has_synced,
   released_too_early, lost_majority_goes_on, refilled_before_the_commit, trust_disks_undone,
-  dropped_too_early, excuses_outlast_a_drop, rejoined_counts_as_confirmed, too_many_absent
+  dropped_too_early, rejoined_counts_as_confirmed, too_many_absent
 };
 #define PLANTED(bug) (BUG == bug)
 
@@ -471,7 +471,7 @@ init {
               IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(dropped_too_early) -> tree[e] : committed_tree[e])))
          printf("Server %d is dropped from epoch %d\n", s, e);
          DROP(tree[e], s); DROP(synced[e], s);
-         acked[e] = (PLANTED(excuses_outlast_a_drop) -> acked[e] & ~BIT(s) : synced[e]);
+         acked[e] = synced[e];
          committed_tree[e] = committed_tree[e] & ~(!PLANTED(rejoined_counts_as_confirmed) << s) END
        ACTION(stage[e] == APPENDING && HAS(tree[e] & ~acked[e] & followers[e], s) && config[s] == entry[e])
          printf("Server %d acknowledges entry %d again\n", s, entry[e]); save(s); ADD(acked[e], s); ADD(synced[e], s) END

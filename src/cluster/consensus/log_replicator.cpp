@@ -99,7 +99,6 @@ void LogReplicator::enrol_participants(const std::set<ServerId>& tree) {
   std::vector<ServerId> due;
   std::vector<const pb::NodeStatus*> newcomers;
   for (const ServerId id : tree) {
-    if (!participants_.contains(id)) continue;  // It has been released, and is only in the trees of earlier steps.
     const bool is_new = !find_member(draft_, id);
     // A member that is no witness yet counts against rule 5. With several, the leader's crash would stop the pool.
     if (is_new && !participants_.at(id).server().is_guest() && !committed_plan_->parents.contains(id)) {
@@ -168,11 +167,6 @@ bool LogReplicator::is_tree_growing() const {
   return in_flight_ && committed_plan_ && std::ranges::any_of(in_flight_->plan->parents, is_new);
 }
 
-bool LogReplicator::may_release(ServerId server) const {
-  return has_caught_up(server) && committed_plan_ &&
-         may_leave_tree(draft_, ids_of(participants_), ids_of(committed_plan_->parents), {server});
-}
-
 bool LogReplicator::may_drop(const std::set<ServerId>& servers) const {
   return committed_version() &&
          may_leave_tree(draft_, ids_of(participants_), ids_of(committed_plan_->parents), servers);
@@ -185,6 +179,7 @@ void LogReplicator::drop(const std::set<ServerId>& servers, const std::map<Step,
   }
   committed_plan_ = plans.at(committed_versions_.at(run_).step);
   tree_plan_ = plans.at(tree_step_);
+  is_drop_pending_ = true;
   DW_CHECK(is_majority(draft_, ids_of(committed_plan_->parents)));  // Rule 6 of quorum.h.
   // Word of the last commit may have been lost with a relay, and the next append implies it.
   if (!in_flight_) return schedule();
@@ -351,6 +346,7 @@ void LogReplicator::acked(uint64_t number) {
   committed_versions_ = committed.stored;
   std::erase_if(committed_versions_, [&](const auto& entry) { return !stored_.contains(entry.first); });
   committed_plan_ = committed.plan;
+  is_drop_pending_ = false;
   committed_ends_ = committed.history_ends;
   pb::Message message;
   message.set_committed(number);

@@ -75,12 +75,12 @@ class LogReplicator {
   // Whether the append under way goes to a server that the committed plan lacks.
   bool is_tree_growing() const;
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
-  // Whether the server may be taken out of the participants while the epoch goes on.
-  bool may_release(ServerId server) const;
   // Whether the trees may lose these servers at once, even with an append in flight.
   bool may_drop(const std::set<ServerId>& servers) const;
   // Goes on with the trees of these mended plans, and sends the append in flight again.
   void drop(const std::set<ServerId>& servers, const std::map<Step, std::shared_ptr<const Plan>>& plans);
+  // Whether servers have been dropped since the last commit, so that some who stay may not know of it yet.
+  bool is_drop_pending() const { return is_drop_pending_; }
   // Whether the next append will go to this server.
   bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
   bool is_appending() const { return in_flight_.has_value(); }
@@ -113,6 +113,7 @@ class LogReplicator {
   bool amended_ = true;
   bool retention_changed_ = false;
   bool due_ = false;
+  bool is_drop_pending_ = false;
   bool refuses_steps_ = false;
   std::optional<Instant> waiting_since_;  // Of the first step that has not asked for an append.
   std::vector<Task> waiters_;

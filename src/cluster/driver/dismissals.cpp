@@ -147,6 +147,7 @@ bool Dismissals::may_go(ServerId server) const {
   // Its copies are not needed once a step has been stored without it. But while the newest step of any run is being
   // recomputed, it may have one of the two.
   if (lead_.coordinator() && !replicator.committed_version()) return false;
+  if (replicator.is_drop_pending()) return false;  // It would close the epoch for those who think it their parent.
   if (departures_.is_removal(server) && lead_.epoch()->dropped_at.contains(server) && lead_.steps_under_way())
     return false;
   const auto recomputes_newest = [&](const auto& entry) {

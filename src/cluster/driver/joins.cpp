@@ -150,7 +150,6 @@ void Joins::welcome() {
   std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
   if (leader_epoch.welcoming || pending_joins_.empty() || !lead_.stepping()) return;
   for (const ServerId id : pending_joins_) {
-    leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
     leader_epoch.winding_down |= has_failed_audit(lead_.config(), id);
   }
   if (leader_epoch.winding_down) return;
@@ -234,7 +233,7 @@ void Joins::take_in(const std::set<ServerId>& asked, uint32_t term, const pb::An
   }
   for (auto& [id, node_status] : willing_servers(context_, member_rules(), lead_.config(), answers)) {
     if (lacks_pieces(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
-    if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
+    if (!asked.contains(id) || leader_epoch.participants.contains(id)) continue;
     spdlog::info("{} joins the running epoch", node_status.server().name());
     context_.event("server joined without a pause");
     health_.add(node_status.server());

@@ -45,8 +45,6 @@ struct LeaderEpoch {
   std::map<ServerId, uint32_t> terms;  // Of the participants that have joined the running epoch.
   // Each dropped server, with the step that was stored then, until a later step is committed.
   std::map<ServerId, Step> dropped_at;
-  // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
-  std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
   std::optional<pb::ColdStart> cold_start;
   pb::TrustOrder trust;
   RunId run = 0;  // The one that was active when it opened.

@@ -227,8 +227,8 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
 
   const auto coordinate = [&] {
     if (!point.steps) return;
-    const auto next_worker_set = [this](const Plan& current) {
-      return is_active() ? parts_.workers.next_worker_set(current) : recent_worker_set();
+    const auto next_worker_set = [this] {
+      return is_active() ? parts_.workers.next_worker_set() : recent_worker_set();
     };
     stint().coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, parts_.metadata, session, lead_.replicator(), lead_.participants(),

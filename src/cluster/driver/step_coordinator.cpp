@@ -142,7 +142,7 @@ void StepCoordinator::proceed() {
   const auto planned = std::make_shared<Planned>();
   parts_.context.attempt(
       Queue::plan,
-      [planned, planner = parts_.planner, worker_set = parts_.worker_set(*latest_.plan), current = latest_.plan,
+      [planned, planner = parts_.planner, worker_set = parts_.worker_set(), current = latest_.plan,
        observations = std::exchange(observations_, {}), previews = std::exchange(previews_, {})] {
         *planned = planner->next(worker_set, current, observations, previews);
       },

@@ -31,8 +31,7 @@ class StepCoordinator {
     const Participants& participants;
     const std::map<ServerId, uint32_t>& terms;
     std::shared_ptr<Planner> planner;
-    // The servers for the plan after `current`.
-    std::function<WorkerSet(const Plan& current)> worker_set;
+    std::function<WorkerSet()> worker_set;  // For the next plan.
     std::shared_ptr<const Plan>& last_plan;  // Is set to each plan in turn.
     uint32_t stint = 0;                      // See pb::Message.
   };

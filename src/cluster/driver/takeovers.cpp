@@ -3,8 +3,53 @@
 #include <algorithm>
 
 #include "cluster/catalog/capacity.h"
+#include "cluster/catalog/guests.h"
 
 namespace driftwell {
+namespace {
+
+// The rest is for the guest's request to arrive, and for the two appends that its dismissal waits for.
+constexpr Duration kTimeToDropAGuest = kLongestHandoverOfAGuest - std::chrono::seconds(4);
+// The step under way and the next are planned already, and the last must be stored.
+constexpr double kStepsOfAHandover = 2.5;
+
+}  // namespace
+
+// A guest that cannot hand its slices over by way of plans is taken over like one that has failed. That gives up the
+// work since the last stored step, so it costs least just after one is stored.
+bool Takeovers::is_time_to_drop(ServerId guest, Instant asked_at) const {
+  const Instant deadline = asked_at + kTimeToDropAGuest;
+  const StepCoordinator& steps = *lead_.coordinator();
+  if (context_.now() >= deadline) return true;
+  const std::optional<Duration> step = step_pace_.of_active_run().or_provisional().usual();
+  if (!step || times(kStepsOfAHandover, *step) < kTimeToDropAGuest || !steps.has_slices_for(guest)) return false;
+  return steps.last_progress() >= asked_at || steps.last_progress() + *step > deadline;
+}
+
+void Takeovers::review_departures() {
+  std::erase_if(leaving_guests_, [&](const auto& entry) { return !departures_.contains(entry.first); });
+  if (!lead_.is_running() || !lead_.coordinator()) return;
+  std::set<ServerId> done;
+  std::set<ServerId> out_of_time;
+  for (const auto& [id, departure] : departures_.all()) {
+    const pb::NodeStatus* status = lead_.participant(id);
+    if (!status || id == context_.self || is_voter(lead_.config(), id)) continue;
+    if (departure.is_free && !lead_.coordinator()->has_slices_for(id) && !lead_.is_in_a_stint(id)) {
+      // One at a time may leave a majority where all together would not.
+      std::set<ServerId> with_it = done;
+      with_it.insert(id);
+      if (are_enough(lead_.config(), lead_.participants(), with_it) && lead_.replicator().may_drop(with_it))
+        done = std::move(with_it);
+    } else if (status->server().is_guest() && !departure.record.has_order() &&
+               is_time_to_drop(id, leaving_guests_.try_emplace(id, context_.now()).first->second)) {
+      out_of_time.insert(id);
+    }
+  }
+  if (!done.empty()) drop(done, "their work is handed over");
+  if (out_of_time.empty() || !drop(out_of_time, "a guest cannot wait for its handover").empty()) return;
+  context_.event("guest taken over");
+  for (const ServerId guest : out_of_time) departures_.let_go(guest);
+}
 
 std::map<RunId, StepCoordinator::Mending> Takeovers::mend(const std::set<ServerId>& servers) const {
   const LeaderEpoch& epoch = *lead_.epoch();
@@ -42,8 +87,6 @@ std::string Takeovers::drop(const std::set<ServerId>& servers, const std::string
   for (const ServerId server : servers) {
     if (const pb::NodeStatus* status = lead_.participant(server)) names.push_back(status->server().name());
     epoch.participants.erase(server);
-    epoch.released.erase(server);
-    epoch.seen.erase(server);
     epoch.terms.erase(server);
     epoch.dropped_at[server] = lead_.coordinator()->stored();
     for (auto& [id, stint] : epoch.stints) {
