@@ -101,6 +101,31 @@ bool is_everyone(const pb::ClusterConfig& config, const Participants& present) {
   return std::ranges::all_of(config.members(), is_here) && !has_lost_a_majority(config, present);
 }
 
+bool is_nearly_everyone(const pb::ClusterConfig& config, const Participants& present) {
+  constexpr size_t kMembersForEachAbsent = 20;
+  std::map<ServerId, std::string> labs;
+  for (const pb::MemberEntry& member : config.members()) {
+    const auto found = present.find(id_of(member.server()));
+    if (has_vote(member) && found != present.end() && !doubt_about(config, found->second).empty()) return false;
+    labs[id_of(member.server())] = member.server().lab();
+  }
+  return before_and_after(config, [&](const std::vector<ServerId>& members) {
+    size_t absent = 0;
+    size_t emptied = 0;
+    size_t largest_lab = 0;  // One backup may hold the disks of a whole lab.
+    std::map<std::string, size_t> lab_sizes;
+    for (const ServerId id : members) {
+      if (!present.contains(id)) {
+        ++absent;
+      } else if (!present.at(id).informed()) {
+        ++emptied;
+      }
+      largest_lab = std::max(largest_lab, ++lab_sizes[labs.at(id)]);
+    }
+    return absent <= members.size() / kMembersForEachAbsent && 2 * (absent + emptied + largest_lab) <= members.size();
+  });
+}
+
 std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
   const std::string& name = status.server().name();
   if (!status.forgotten_member().empty() && !is_listed_or_removed(config, status.forgotten_member())) {

@@ -23,13 +23,15 @@
 //    If an append is in flight then, all who stay must sync it and acknowledge it anew.
 // 7. `trust-disks`. The operator's word waives rule 5 for one election. The order stays in the configuration, and a
 //    server that has seen it committed refuses every configuration from before it.
+// 8. A few never return. After a wait, "all members" in rule 5 may lack a twentieth of them. This rule alone assumes
+//    more: that more members than that still have the last confirmed append on their disks.
 //
 // With sound disks, the majority that confirmed an append shares a server with the majority of any later election, by
 // rule 4 also while the members change. That server took the append before it promised, since it would have refused it
 // afterwards. So it reports the append, and the new leader starts from it or from a descendant.
 //
 // With old disks, rule 5 makes the shared server a witness. Either that process took the append itself, or it has since
-// caught up in an epoch that had it. If all members are present instead, so is the one disk that still has it. An old
+// caught up in an epoch that had it. If all members are present instead, so is a disk that still has it. An old
 // disk also forgets promises, and so may join a deposed leader. By rule 6 that leader's tree keeps a server which has
 // left the epoch, and by rule 3 it then confirms nothing.
 //
@@ -75,6 +77,10 @@ bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& pr
 
 // Whether there is nothing left to wait for: every member is here, none doubts the membership, and no majority is lost.
 bool is_everyone(const pb::ClusterConfig& config, const Participants& present);
+
+// The same, but a twentieth of the members may be absent (rule 8), as long as they, the empty disks and the largest lab
+// are together no majority.
+bool is_nearly_everyone(const pb::ClusterConfig& config, const Participants& present);
 
 // Why the server believes that `config` is out of date, in words, or nothing.
 std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& status);
