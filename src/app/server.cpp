@@ -16,6 +16,7 @@
 #include "app/founding.h"
 #include "app/handover_note.h"
 #include "app/server_folder.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/catalog/member_check.h"
 #include "cluster/consensus/told_dates.h"
 #include "gravity/force_pass.h"

@@ -459,14 +459,15 @@ init {
        ACTION(HAS(followers[e] & committed_tree[e], s) && config[s] == committed[e])
          printf("Server %d sees that entry %d is committed\n", s, config[s]); see_commit(s) END
 
-       /* Joins::take_in and WorkerChoice::next_worker_set change the tree of a running epoch. */
+       /* Joins::take_in and Takeovers::drop change the tree of a running epoch. */
+#if !TAKES
        ACTION(HAS_LEADER(e) && MAY_ISSUE && !HAS(ever_in_tree[e], s) && IS_WILLING)
          printf("Server %d joins epoch %d\n", s, e); promise(); ADD(tree[e], s); ADD(ever_in_tree[e], s) END
        ACTION(HAS_LEADER(e) && MAY_ISSUE && HAS(tree[e], s) && s != leader[e] &&
               IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(released_too_early) -> tree[e] : committed_tree[e])))
          printf("Server %d is released from epoch %d\n", s, e); DROP(tree[e], s) END
-#if TAKES
-       /* Takeovers::drop. Whoever has acknowledged without syncing must do so again. */
+#else
+       /* Whoever has acknowledged without syncing must do so again. */
        ACTION(HAS_LEADER(e) && stage[e] > PREPARING && HAS(tree[e], s) && s != leader[e] &&
               IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(dropped_too_early) -> tree[e] : committed_tree[e])))
          printf("Server %d is dropped from epoch %d\n", s, e);

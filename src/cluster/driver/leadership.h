@@ -40,7 +40,6 @@ struct LeaderEpoch {
   Session& session;  // The epoch ends before that is replaced.
   Participants participants;
   std::set<ServerId> answered;         // The prepare round, even if they were then left out.
-  std::set<ServerId> seen;             // Everyone who has had a part in this epoch, and has not been dropped.
   uint32_t take = 0;                   // See pb::Takeover.
   std::map<ServerId, uint32_t> terms;  // Of the participants that have joined the running epoch.
   // Each dropped server, with the step that was stored then, until a later step is committed.
