@@ -118,7 +118,7 @@ void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected)
 
 void Leader::do_without(const std::set<ServerId>& servers, const std::string& why) {
   if (!in_epoch()) return reopen(why, servers);
-  const std::string obstacle = takeovers_.drop(servers, why);
+  const std::string obstacle = takes_.drop(servers, why);
   if (obstacle.empty()) return;
   spdlog::debug("No server is dropped from the epoch, as {}", obstacle);
   reopen(why, servers);
@@ -237,7 +237,7 @@ void Leader::tick(bool was_paused) {
   leader_epoch_->storage->tick(steps_under_way());
   if (was_paused && coordinator()) leader_epoch_->opened = context_.now();  // No run has stalled meanwhile.
   runs_.review();
-  takeovers_.review_departures();
+  takes_.review_departures();
   joins_.review_votes();
   joins_.welcome();
   dismissals_.dismiss_departed();

@@ -112,6 +112,7 @@ byte committed[EPOCHS], committed_tree[EPOCHS];  /* The last entry that is confi
 
 /* What only the observer knows. */
 byte restarts, old_disks, empty_disks, trust_orders;
+byte replaced;           /* With ABSENT: the servers that have seen no commit since their disks were replaced. */
 byte answered[SERVERS];  /* The latest epoch that the server has been heard to promise since it got its disk. */
 byte electing;           /* Without OVERLAPS: the epoch whose election holds up all else, or 0. */
 byte confirmed;          /* The newest entry that must never be lost. */
@@ -148,14 +149,15 @@ inline check_promise() {
 
 /* ---- What is assumed ---- */
 
-/* More members have the newest confirmed entry on sound disks than a cold start may do without. The search leaves every
- * path on which that fails. */
+/* One sound disk of a member has the newest confirmed entry. If a cold start may do without some members, these and
+ * the replaced disks are also never a majority. The search leaves every path on which that fails. */
 bool is_covered = true;
 inline review_cover() {
   holders = 0;
   for (i : 0 .. SERVERS - 1) { holders = holders | (DESCENDS(synced_config[i], confirmed) << i) }
   is_covered = !ASSUMES_A_COPY || old_disks + empty_disks == 0 || confirmed == 0 ||
-               COUNT(holders & before[confirmed] & after[confirmed]) > ABSENT
+               (holders & before[confirmed] & after[confirmed]) != 0;
+  is_covered = is_covered && (ABSENT == 0 || 2 * (COUNT(replaced) + ABSENT) <= COUNT(MEMBERS_1))
 }
 
 /* ---- A server (voter.cpp, metadata_log.cpp, vote.cpp and driver/session.cpp) ---- */
@@ -209,6 +211,7 @@ inline answer() {
 inline see_commit(server) {
   ADD(caught_up, server);
   DROP(blank, server);
+  DROP(replaced, server);
   trusted_at[server] = trusted[config[server]];
   seen_config[server] = (LISTED(config[server]) == LISTED(seen_config[server]) -> seen_config[server] : config[server])
 }
@@ -252,6 +255,7 @@ inline replace_disk(backup) {
   synced_blank = (synced_blank & ~BIT(s)) | ((backup == 0) << s);
   DROP(blank, s);
   answered[s] = 0;
+  replaced = replaced | ((ABSENT > 0) << s);
   restart()
 }
 
@@ -459,7 +463,7 @@ init {
        ACTION(HAS(followers[e] & committed_tree[e], s) && config[s] == committed[e])
          printf("Server %d sees that entry %d is committed\n", s, config[s]); see_commit(s) END
 
-       /* Joins::take_in and Takeovers::drop change the tree of a running epoch. */
+       /* Joins::take_in and Takes::drop change the tree of a running epoch. */
 #if !TAKES
        ACTION(HAS_LEADER(e) && MAY_ISSUE && !HAS(ever_in_tree[e], s) && IS_WILLING)
          printf("Server %d joins epoch %d\n", s, e); promise(); ADD(tree[e], s); ADD(ever_in_tree[e], s) END

@@ -201,6 +201,7 @@ void StepCoordinator::take_over(uint32_t take, const Mending& mending) {
     old_before = old;
     before = announced.plan;
   }
+  if (parts_.stint != 0) parts_.context.event("side run mended");
   if (repeated_in_ == take) parts_.context.event("slices taken over inside the epoch");
   list_fills(*as_stored_, *plans_.at(stored()).plan, takeover);
   pb::StepPlan& first = *takeover.mutable_plans(0);

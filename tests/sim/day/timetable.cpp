@@ -31,7 +31,7 @@ void Timetable::planned(const Version& version, size_t owners) {
 void Timetable::computed(const Version& version, const std::string& description) {
   EpochRecord& epoch = epochs_.at(version.epoch);
   Attempt& attempt = epoch.steps.at(version.step);
-  if (--attempt.owners_left > 0) return;
+  if (attempt.owners_left == 0 || --attempt.owners_left > 0) return;
   const Instant now = timeline_.now();
   attempt.ended = now;
   ends_.emplace(version.step, now);

@@ -10,9 +10,9 @@
 
 namespace driftwell {
 
-class Takeovers {
+class Takes {
  public:
-  Takeovers(Context& context, Leadership& lead, DepartureList& departures, const WorkerChoice& workers,
+  Takes(Context& context, Leadership& lead, DepartureList& departures, const WorkerChoice& workers,
             HealthMonitor& health, const PoolPace& step_pace)
       : context_(context), lead_(lead), departures_(departures), workers_(workers), health_(health), step_pace_(step_pace) {}
 

@@ -1,4 +1,4 @@
-#include "cluster/driver/takeovers.h"
+#include "cluster/driver/takes.h"
 
 #include <algorithm>
 
@@ -17,7 +17,7 @@ constexpr double kStepsOfAHandover = 2.5;
 
 // A guest that cannot hand its slices over by way of plans is taken over like one that has failed. That gives up the
 // work since the last stored step, so it costs least just after one is stored.
-bool Takeovers::is_time_to_drop(ServerId guest, Instant asked_at) const {
+bool Takes::is_time_to_drop(ServerId guest, Instant asked_at) const {
   const Instant deadline = asked_at + kTimeToDropAGuest;
   const StepCoordinator& steps = *lead_.coordinator();
   if (context_.now() >= deadline) return true;
@@ -26,7 +26,7 @@ bool Takeovers::is_time_to_drop(ServerId guest, Instant asked_at) const {
   return steps.last_progress() >= asked_at || steps.last_progress() + *step > deadline;
 }
 
-void Takeovers::review_departures() {
+void Takes::review_departures() {
   std::erase_if(leaving_guests_, [&](const auto& entry) { return !departures_.contains(entry.first); });
   if (!lead_.is_running() || !lead_.coordinator()) return;
   std::set<ServerId> done;
@@ -51,7 +51,7 @@ void Takeovers::review_departures() {
   for (const ServerId guest : out_of_time) departures_.let_go(guest);
 }
 
-std::map<RunId, StepCoordinator::Mending> Takeovers::mend(const std::set<ServerId>& servers) const {
+std::map<RunId, StepCoordinator::Mending> Takes::mend(const std::set<ServerId>& servers) const {
   const LeaderEpoch& epoch = *lead_.epoch();
   if (!lead_.is_running() || epoch.winding_down || !lead_.coordinator()) throw Error("no run is under way");
   if (servers.contains(context_.self)) throw Error("the leader is among them");
@@ -75,7 +75,7 @@ std::map<RunId, StepCoordinator::Mending> Takeovers::mend(const std::set<ServerI
   return mendings;
 }
 
-std::string Takeovers::drop(const std::set<ServerId>& servers, const std::string& why) {
+std::string Takes::drop(const std::set<ServerId>& servers, const std::string& why) {
   std::map<RunId, StepCoordinator::Mending> mendings;
   try {
     mendings = mend(servers);
