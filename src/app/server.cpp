@@ -45,8 +45,8 @@ using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
-constexpr Duration kLongestElection = 10s;          // A handover outlasts a change of leader, but not an outage.
-constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
+constexpr Duration kLongestElection = 10s;  // A handover outlasts a change of leader, but not an outage.
+constexpr Duration kLeaderless = 5s;        // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
 // A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
 constexpr uint64_t kPacketShareOfMemory = 4;

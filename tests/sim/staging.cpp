@@ -1860,7 +1860,8 @@ const std::map<std::string, Situation>& situations() {
       {"takeovers", {&Stage::take_over_in_turn, set_up_for_takeovers}},
       {"takeovers-beside-a-side-run", {&Stage::take_over_beside_a_side_run, set_up_for_takeovers}},
       {"faults-during-takeovers", {&Stage::fail_during_takeovers, set_up_for_takeovers}},
-      {"a-few-never-return", {&Stage::cut_power_for_good, [](Scenario& scenario) { set_up_labs(scenario, 20, 0); }, false}},
+      {"a-few-never-return",
+       {&Stage::cut_power_for_good, [](Scenario& scenario) { set_up_labs(scenario, 20, 0); }, false}},
       {"a-thousand-guests",
        {&Stage::lend_a_thousand_guests,
         [](Scenario& scenario) {

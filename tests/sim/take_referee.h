@@ -1,5 +1,5 @@
-// Checks the invariants of takes that no disk shows: a version names one set of cuts, a slice of it has one owner in each
-// take, and all of its records have one tally. The Referee inspects the copies and the journals after every take.
+// Checks the invariants of takes that no disk shows: a version names one set of cuts, a slice of it has one owner in
+// each take, and all of its records have one tally. The Referee inspects the copies and the journals after every take.
 #pragma once
 
 #include "tests/sim/host.h"

@@ -16,10 +16,13 @@ class Pool : public Actors {
   }
 
   void advance(const RunRecord& run, uint64_t steps) const {
-    await("advance", [&, end = run.end() + steps] { return run.end() >= end; }, 150s + 60s * steps);
+    await(
+        "advance", [&, end = run.end() + steps] { return run.end() >= end; }, 150s + 60s * steps);
   }
 
-  uint64_t count(const char* event) const { return timeline.counts().contains(event) ? timeline.counts().at(event) : 0; }
+  uint64_t count(const char* event) const {
+    return timeline.counts().contains(event) ? timeline.counts().at(event) : 0;
+  }
 
   // Returns the leader.
   Host& await_everyone() const {
@@ -29,7 +32,8 @@ class Pool : public Actors {
       };
       return host.up() && host.view()->leader == host.id && std::ranges::all_of(world.hosts, is_in);
     };
-    await("have all its servers in one epoch", [&] { return std::ranges::any_of(world.hosts, leads_all); }, 600s);
+    await(
+        "have all its servers in one epoch", [&] { return std::ranges::any_of(world.hosts, leads_all); }, 600s);
     return *std::ranges::find_if(world.hosts, leads_all);
   }
 

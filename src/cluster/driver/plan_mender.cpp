@@ -1,6 +1,7 @@
 #include "cluster/driver/plan_mender.h"
 
 #include <algorithm>
+#include <functional>
 #include <unordered_map>
 
 #include "base/errors.h"

@@ -31,7 +31,7 @@ class StepCoordinator {
     const Participants& participants;
     const std::map<ServerId, uint32_t>& terms;
     std::shared_ptr<Planner> planner;
-    std::function<WorkerSet()> worker_set;  // For the next plan.
+    std::function<WorkerSet()> worker_set;   // For the next plan.
     std::shared_ptr<const Plan>& last_plan;  // Is set to each plan in turn.
     uint32_t stint = 0;                      // See pb::Message.
   };

@@ -1,9 +1,13 @@
 #include "cluster/driver/takes.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "cluster/catalog/capacity.h"
 #include "cluster/catalog/guests.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/succession.h"
 
 namespace driftwell {
 namespace {

@@ -13,8 +13,13 @@ namespace driftwell {
 class Takes {
  public:
   Takes(Context& context, Leadership& lead, DepartureList& departures, const WorkerChoice& workers,
-            HealthMonitor& health, const PoolPace& step_pace)
-      : context_(context), lead_(lead), departures_(departures), workers_(workers), health_(health), step_pace_(step_pace) {}
+        HealthMonitor& health, const PoolPace& step_pace)
+      : context_(context),
+        lead_(lead),
+        departures_(departures),
+        workers_(workers),
+        health_(health),
+        step_pace_(step_pace) {}
 
   // Returns why the servers cannot be dropped, or nothing if they have been.
   std::string drop(const std::set<ServerId>& servers, const std::string& why);

@@ -87,7 +87,8 @@ size_t Day::play() {
   double mean_speed = options_.slow_from_start ? mix_speeds() : 1;
   if (options_.wander) wander();
   operator_.found_pool();
-  for (size_t i = 0; i < options_.guests; ++i) timeline_.after(world_.scenario.start_up + 5s, [this] { lend_a_guest(); });
+  for (size_t i = 0; i < options_.guests; ++i)
+    timeline_.after(world_.scenario.start_up + 5s, [this] { lend_a_guest(); });
   timeline_.run(world_.scenario.submit_after);
   if (options_.pause_s > 0) timeline_.after(times(options_.pause_at_s, 1s), [this] { pause_once(); });
   if (options_.dead_links_at_s > 0) timeline_.after(times(options_.dead_links_at_s, 1s), [this] { cut_links(); });

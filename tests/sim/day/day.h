@@ -32,8 +32,8 @@ struct DayOptions {
   double force_cost = 1;     // Walks cost this many times the usual, which makes the steps long.
   // Without it the faults are those of the real day. With it each stops a server, and with 0 there are none.
   std::optional<double> fault_every_s;
-  size_t guests = 0;           // They join before the run is submitted.
-  double guest_every_s = 0;    // In the working day, the oldest guests get SIGTERM this often, and as many new ones join.
+  size_t guests = 0;         // They join before the run is submitted.
+  double guest_every_s = 0;  // In the working day, the oldest guests get SIGTERM this often, and as many new ones join.
   size_t guests_at_once = 1;
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;
