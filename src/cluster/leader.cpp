@@ -214,8 +214,6 @@ AuditJudge::Handlers Leader::audit_handlers() {
 }
 
 void Leader::committed() {
-  if (const std::optional<Version> version = replicator().committed_version())
-    std::erase_if(leader_epoch_->dropped_at, [&](const auto& entry) { return entry.second < version->step; });
   runs_.review();
   dismissals_.dismiss_departed();
   review_.review_epoch();

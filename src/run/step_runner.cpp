@@ -138,6 +138,7 @@ void StepRunner::take_over(const pb::Takeover& takeover, const std::map<Step, Sh
     for (const auto& [step, ended] : ended_) {
       if (ended.loads) context_.host.report(*ended.loads);
     }
+    unreported_fills_ = layouts.contains(stored) && !takeover.fills().empty() ? std::optional(stored) : std::nullopt;
     if (layouts.contains(stored)) new_holders_.fill(*assignments_.at(stored), takeover.fills());
     for (const auto& [step, ended] : ended_) new_holders_.serve(*assignments_.at(step));
     report_stored_steps();
@@ -533,13 +534,22 @@ void StepRunner::ask_for_records() {
   context_.send(std::vector(owners.begin(), owners.end()), std::move(message));
 }
 
+bool StepRunner::is_durable(Step step) const {
+  const Layout& layout = *assignments_.at(step)->layout;
+  const auto is_durable = [&](SliceId slice) { return store_.holds(slice, version(step)); };
+  return std::ranges::all_of(layout.held, is_durable);
+}
+
 void StepRunner::report_stored_steps() {
-  for (; unreported_ < step_; unreported_ = unreported_ + 1) {
-    const Layout& layout = *assignments_.at(unreported_)->layout;
-    const auto is_durable = [&](SliceId slice) { return store_.holds(slice, version(unreported_)); };
-    if (!std::all_of(layout.held.begin(), layout.held.end(), is_durable)) return;
-    context_.host.report(ended_.at(unreported_).stored);
+  if (unreported_fills_) {
+    if (!is_durable(*unreported_fills_)) return;
+    pb::Report report;
+    report.set_step(std::exchange(unreported_fills_, std::nullopt)->value);
+    *report.mutable_stored()->mutable_tally() = to_wire(Tally());  // The leader has checked it already.
+    context_.host.report(std::move(report));
   }
+  for (; unreported_ < step_ && is_durable(unreported_); unreported_ = unreported_ + 1)
+    context_.host.report(ended_.at(unreported_).stored);
 }
 
 }  // namespace driftwell

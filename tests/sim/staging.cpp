@@ -34,7 +34,8 @@ class Stage : Actors {
   void take_over_in_turn() { sim::take_over_in_turn(*this); }
   void take_over_beside_a_side_run() { sim::take_over_beside_a_side_run(*this); }
   void fail_during_takeovers() { sim::fail_during_takeovers(*this); }
-  void let_guests_leave_at_any_time() { sim::let_guests_leave_at_any_time(*this); }
+  template <int kStepS>
+  void let_guests_leave() { let_guests_leave_at_any_time(*this, std::chrono::seconds(kStepS)); }
   void cut_power_for_good() { sim::cut_power_for_good(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
@@ -1788,13 +1789,6 @@ void set_up_for_guests(Scenario& scenario) {
   scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
 }
 
-// A step has about ten jobs, each of which takes five eighths of the job time on average.
-template <int kStepS>
-void set_up_long_steps(Scenario& scenario) {
-  set_up_for_guests(scenario);
-  scenario.job_time = kStepS * 160ms;
-}
-
 // The seed still chooses the balancer's mode, and the scrambled one makes deep trees and moves all slices.
 void set_up_for_takeovers(Scenario& scenario) { set_up_labs(scenario, 6, 0); }
 
@@ -1854,9 +1848,9 @@ const std::map<std::string, Situation>& situations() {
       {"power-cut-after-a-promise",
        {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"guests", {&Stage::lend_thirty_guests, set_up_for_guests}},
-      {"guests-leave-in-steps-of-4-s", {&Stage::let_guests_leave_at_any_time, set_up_long_steps<4>, false}},
-      {"guests-leave-in-steps-of-10-s", {&Stage::let_guests_leave_at_any_time, set_up_long_steps<10>, false}},
-      {"guests-leave-in-steps-of-30-s", {&Stage::let_guests_leave_at_any_time, set_up_long_steps<30>, false}},
+      {"guests-leave-in-steps-of-4-s", {&Stage::let_guests_leave<4>, set_up_for_guests, false}},
+      {"guests-leave-in-steps-of-10-s", {&Stage::let_guests_leave<10>, set_up_for_guests, false}},
+      {"guests-leave-in-steps-of-30-s", {&Stage::let_guests_leave<30>, set_up_for_guests, false}},
       {"takeovers", {&Stage::take_over_in_turn, set_up_for_takeovers}},
       {"takeovers-beside-a-side-run", {&Stage::take_over_beside_a_side_run, set_up_for_takeovers}},
       {"faults-during-takeovers", {&Stage::fail_during_takeovers, set_up_for_takeovers}},

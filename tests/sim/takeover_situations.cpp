@@ -104,11 +104,12 @@ void take_over_beside_a_side_run(const Actors& actors) {
   pool.admin.focus_on(nullptr);
   RunRecord& side = pool.admin.add_branch(pool.active, 0, 1);
   pool.admin.submit(side);
+  pool.admin.set_state(pool.active.id(), pool.chance.happens(0.5) ? pb::Run::RUNNING : pb::Run::PAUSED);
   pool.advance(side, 6);
   const Host& leader = pool.await_everyone();
   for (Host& host : pool.world.hosts) {
     if (&host == &leader) continue;
-    // A stint that is just beginning or at rest cannot be mended, so not every fault stays inside the epoch.
+    // A stint that is just beginning cannot be mended, so not every fault stays inside the epoch.
     pool.stop_and_await_drop(host);
     pool.advance(side, 6);
     Pool::bring_back(host);
@@ -137,10 +138,14 @@ void fail_during_takeovers(const Actors& actors) {
   }
 }
 
-void let_guests_leave_at_any_time(const Actors& actors) {
+void let_guests_leave_at_any_time(const Actors& actors, Duration step) {
   constexpr int kWaves = 3;
   const Pool pool(actors);
   World& world = pool.world;
+  constexpr int kJobsInAStep = 7;  // At the longest time that one can take.
+  const auto slowness = static_cast<int>(step / (kJobsInAStep * world.scenario.job_time));
+  pool.await("start", [&] { return std::ranges::all_of(world.hosts, &Host::up); });
+  for (Host& host : world.hosts) host.slow_down(Queue::compute, slowness);
   pool.advance(pool.active, 6);
   const uint64_t epochs = pool.count(Pool::kEpoch);
   for (int wave = 0; wave < kWaves; ++wave) {
@@ -153,6 +158,7 @@ void let_guests_leave_at_any_time(const Actors& actors) {
       server.set_is_guest(true);
       guests.push_back(&world.hosts.emplace_back(world, server));
       guests.back()->start();
+      guests.back()->slow_down(Queue::compute, slowness);
     }
     pool.await_everyone();
     pool.advance(pool.active, pool.chance.between(uint64_t{1}, uint64_t{4}));
@@ -163,6 +169,7 @@ void let_guests_leave_at_any_time(const Actors& actors) {
     require(pool.count(Pool::kEpoch) == epochs, "a guest's exit has ended the epoch");
   }
   require(pool.count("(sim) exits, out of time") == 0, "a guest was not dismissed in time");
+  for (Host& host : world.hosts) host.slow_down(Queue::compute, 1);  // What follows has limits for short steps.
 }
 
 void cut_power_for_good(const Actors& actors) {

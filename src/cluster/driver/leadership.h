@@ -42,8 +42,6 @@ struct LeaderEpoch {
   std::set<ServerId> answered;         // The prepare round, even if they were then left out.
   uint32_t take = 0;                   // See pb::Takeover.
   std::map<ServerId, uint32_t> terms;  // Of the participants that have joined the running epoch.
-  // Each dropped server, with the step that was stored then, until a later step is committed.
-  std::map<ServerId, Step> dropped_at;
   std::optional<pb::ColdStart> cold_start;
   pb::TrustOrder trust;
   RunId run = 0;  // The one that was active when it opened.

@@ -111,7 +111,7 @@ bool StepCoordinator::wants_more_steps() const {
 
 bool StepCoordinator::quiet() const {
   const std::optional<Version> committed = parts_.replicator.committed_version(start_.run);
-  return !planning_ && committed && committed->step == planned_;
+  return !planning_ && !awaits_fills_ && committed && committed->step == planned_;
 }
 
 bool StepCoordinator::has_gained_a_step() const {
@@ -174,8 +174,6 @@ StepCoordinator::Mending StepCoordinator::mend(PlanMender mender) const {
     Plan plan = step < stored()    ? mender.mend_earlier(old)
                 : step == stored() ? mender.mend_stored(old, *as_stored_, *plans_.at(std::min(step + 1, planned_)).plan)
                                    : mender.mend_later(old, *plans.at(step - 1));
-    // Only the report of a later step confirms that the new holders have their copies.
-    if (planned_ == stored() && plan.slices != old.slices) throw Error("a run is at rest");
     plans[step] = std::make_shared<const Plan>(std::move(plan));
   }
   return {std::move(mender), std::move(plans)};
@@ -204,6 +202,7 @@ void StepCoordinator::take_over(uint32_t take, const Mending& mending) {
   if (parts_.stint != 0) parts_.context.event("side run mended");
   if (repeated_in_ == take) parts_.context.event("slices taken over inside the epoch");
   list_fills(*as_stored_, *plans_.at(stored()).plan, takeover);
+  awaits_fills_ = !takeover.fills().empty();
   pb::StepPlan& first = *takeover.mutable_plans(0);
   first.set_suspicion_timeout_ms(parts_.context.suspicion_timeout_ms());
   if (parts_.stint == 0) first.mutable_finished()->Add(finished_.begin(), finished_.end());
@@ -278,6 +277,11 @@ void StepCoordinator::add_groups(const Plan& plan, pb::StepPlan& step_plan) cons
 void StepCoordinator::take(pb::Report report) {
   if (abandoned_ || report.take() != take_) return;
   const Step step{report.step()};
+  if (awaits_fills_ && step == stored() && report.has_stored()) {
+    awaits_fills_ = false;
+    as_stored_ = plans_.at(step).plan;
+    return;
+  }
   if (latest_.wants_preview && step == planned_ && report.has_loads()) {
     parts_.context.event("step previewed");
     previews_.assign(report.loads().previews().begin(), report.loads().previews().end());

@@ -76,7 +76,9 @@ class StepCoordinator {
   void fail_at(Step step, const std::string& why);
 
   bool wants_more_steps() const;
-  // Every step that was begun is committed.
+  // A take has given the stored step new holders, which have not reported it yet.
+  bool awaits_fills() const { return awaits_fills_; }
+  // Every step that was begun is committed, and on all of its holders.
   bool quiet() const;
   // A step after the start is committed.
   bool has_gained_a_step() const;
@@ -91,8 +93,6 @@ class StepCoordinator {
   uint32_t substeps() const { return physics_.substeps; }
   const Version& start() const { return start_; }
   Step planned() const { return planned_; }
-  // The newest step that is known to be on all of its holders. The start must be.
-  Step stored() const { return checked_ - 1; }
   // Every server has computed the steps up to this one.
   Step observed() const { return observed_; }
   const Planned& latest() const { return latest_; }
@@ -105,6 +105,7 @@ class StepCoordinator {
   };
 
   const pb::Run& run() const;  // Its ID is 0 once it is suspended or gone.
+  Step stored() const { return checked_ - 1; }  // The start must be.
   const History& history() const { return parts_.metadata.history(start_.run); }
   void mend_late_plan(Planned& planned);
   void announce(Planned planned);
@@ -126,6 +127,7 @@ class StepCoordinator {
   Step planned_;
   Step last_fill_ = planned_;
   bool planning_ = false;
+  bool awaits_fills_ = false;
   bool held_ = false;
   bool abandoned_ = false;
   bool may_commit_ = true;

@@ -92,7 +92,6 @@ std::string Takes::drop(const std::set<ServerId>& servers, const std::string& wh
     if (const pb::NodeStatus* status = lead_.participant(server)) names.push_back(status->server().name());
     epoch.participants.erase(server);
     epoch.terms.erase(server);
-    epoch.dropped_at[server] = lead_.coordinator()->stored();
     for (auto& [id, stint] : epoch.stints) {
       for (std::set<ServerId>* part : {&stint.servers, &stint.workers, &stint.owners}) part->erase(server);
       stint.next_choice = {};
