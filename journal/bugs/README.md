@@ -409,6 +409,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` listed a galaxy twice](centres-lists-a-galaxy-twice.md)
+- [A plain `centres` mixed a host's particles into an overlapping satellite's velocity](centres-mixes-velocities.md)
+- [A resting galaxy's velocity jumped, and `centres`, `bound` and `groups` disagreed on it](resting-galaxys-velocity-jumps.md)
 - [`centres` missed a diffuse satellite near its host's centre](centres-missed-a-diffuse-satellite.md)
 - [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
 - [`centres` listed a cluster's heaviest stars in place of the cluster](centres-were-heavy-stars.md)
@@ -416,6 +419,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [In `groups`, a compact satellite at rest took its whole host](compact-satellite-took-its-host.md)
 - [`bound` counted a compact passer as part of its host](bound-counted-a-compact-passer.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps](a-shared-halo-comes-and-goes.md)
+- [The debris of a heavier galaxy that a dense one tore up was in no group](debris-of-the-heaviest-was-in-no-group.md)
 - [`groups` misses the stars that only several black holes together hold](groups-miss-wide-black-holes.md)
 - [A satellite that moves with its host's disc gets part of that disc](satellite-takes-part-of-a-disc.md)
 - [`groups` and `centres` miss a satellite that overlaps its host's centre](wide-satellites-are-missed.md)

@@ -244,6 +244,7 @@ void StepRunner::adopt_kept_forecast(const Assignment& first) {
 }
 
 void StepRunner::receive(ServerId from, pb::StepMessage message, uint32_t take) {
+  trace_received(context_.self, from, message);
   handle([&] {
     if (message.has_ready_for_records()) return replicator_.holder_is_early(from, {message.step()});
     pb::Targets* targets = message.has_targets() ? message.mutable_targets() : nullptr;
@@ -285,6 +286,7 @@ void StepRunner::run(Job job) {
   is_computing_ = true;
   context_.domain.set_has_mail(false);
   context_.meter.charge_wait(awaited_);
+  trace_job(context_.self, step_, job.phase, task_ ? task_->name_of_stage() : "none");
   // The top is taken as soon as it has come, so a job before that only fills a wait.
   task_ && task_->awaits_summaries() ? replicator_.idle() : replicator_.busy();
   context_.host.set_idle(false);
@@ -303,8 +305,10 @@ void StepRunner::run(Job job) {
     handle([&] {
       is_computing_ = false;
       context_.meter.charge_work(phase);
+      trace_end_of_job(context_.self);
+      const bool is_void = std::exchange(is_job_void_, false);
       if (*failure) std::rethrow_exception(*failure);
-      if (std::exchange(is_job_void_, false)) return;
+      if (is_void) return;
       done();
       if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);
       if (task_ && task_->is_spoiled()) return give_up_spoiled_step();
