@@ -138,7 +138,7 @@ class StepRunner {
   Step step_;
   Step committed_;
   Step unreported_;
-  std::optional<Step> unreported_fills_;  // The stored step, if this take has given it new holders.
+  std::optional<Step> unreported_fills_;          // The stored step, if this take has given it new holders.
   std::map<Step, SharedAssignment> assignments_;  // From the committed step on.
   SharedLayout last_layout_;                      // Under which the step before `step_` was computed.
   std::optional<StepTask> task_;                  // For `step_`, once it can begin.

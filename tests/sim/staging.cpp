@@ -35,7 +35,9 @@ class Stage : Actors {
   void take_over_beside_a_side_run() { sim::take_over_beside_a_side_run(*this); }
   void fail_during_takeovers() { sim::fail_during_takeovers(*this); }
   template <int kStepS>
-  void let_guests_leave() { let_guests_leave_at_any_time(*this, std::chrono::seconds(kStepS)); }
+  void let_guests_leave() {
+    let_guests_leave_at_any_time(*this, std::chrono::seconds(kStepS));
+  }
   void cut_power_for_good() { sim::cut_power_for_good(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }

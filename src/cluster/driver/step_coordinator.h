@@ -104,7 +104,7 @@ class StepCoordinator {
     pb::StepPlan notes;  // What its message has said besides the plan and the servers.
   };
 
-  const pb::Run& run() const;  // Its ID is 0 once it is suspended or gone.
+  const pb::Run& run() const;                   // Its ID is 0 once it is suspended or gone.
   Step stored() const { return checked_ - 1; }  // The start must be.
   const History& history() const { return parts_.metadata.history(start_.run); }
   void mend_late_plan(Planned& planned);

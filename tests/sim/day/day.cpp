@@ -96,7 +96,9 @@ size_t Day::play() {
   uncaused += pass("In a calm pool", options_.calm_s, mean_speed);
   if (!options_.slow_from_start && !options_.even_speeds) mean_speed = mix_speeds();
   uncaused += pass("With mixed speeds", options_.slowdown_s, mean_speed);
-  for (Host& host : world_.hosts) send_queries(host);
+  for (Host& host : world_.hosts) {
+    if (!options_.no_queries) send_queries(host);
+  }
   const Duration between_faults = times(options_.fault_every_s.value_or(kUsualFaultEveryS), 1s);
   if (between_faults > Duration{}) timeline_.after(plan_.between(Duration{}, between_faults), [this] { strike(); });
   if (options_.guest_every_s > 0 && options_.guests > 0)
@@ -120,9 +122,10 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
   if (plan.slices.empty()) return;
   Duties& duties = duties_[host.id];
   const bool is_new_epoch = std::exchange(duties.epoch, version.epoch) != version.epoch;
-  if (is_new_epoch) duties.steps.clear();
-  const bool is_mended = !is_new_epoch && version.step <= duties.newest;
-  duties.newest = is_new_epoch ? version.step : std::max(duties.newest, version.step);
+  if (is_new_epoch || duties.tries.lower_bound(version.step - 1) == duties.tries.end()) {  // It has joined.
+    duties.steps.clear();
+    duties.tries.clear();
+  }
   const std::set<SliceId> backed_up = std::exchange(duties.backed_up, {});
   std::set<ServerId> owners;
   double owned = 0;
@@ -141,10 +144,15 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
     owned += count;
     if (backed_up.contains(slice.id)) taken_over += count;
   }
-  timetable_.planned(version, owners.size());
-  if (is_mended) {
-    host.core->spend(owned * kRewindS / 2);  // A take usually mends two plans.
-  } else if (!timetable_.is_start(version) && owners.contains(host.id)) {
+  const size_t number = timetable_.planned(version, owners);
+  const auto [last_try, is_first] = duties.tries.try_emplace(version.step, number);
+  if (!is_first) {
+    if (std::exchange(last_try->second, number) == number) return;
+    if (duties.tries.contains(version.step - 1) && duties.tries.at(version.step - 1) < number)
+      host.core->spend(owned * kRewindS);
+    std::erase_if(duties.steps, [&](const auto& step) { return step.first.step >= version.step; });
+  }
+  if (!timetable_.is_start(version) && owners.contains(host.id)) {
     duties.steps.emplace_back(version, fmt::format("{:.1f}M particles and {} backups. The pool has {} stretches",
                                                    owned / 1e6, duties.backed_up.size(), stretches));
   }
@@ -162,8 +170,9 @@ void Day::take_kick(ServerId server) {
   if (steps.empty()) return;  // The job is left over from an earlier epoch.
   const Host& host = *std::ranges::find(world_.hosts, server, &Host::id);
   host.core->on_job_end = [this, &host, step = steps.front()] {
-    timetable_.computed(step.first, fmt::format("{}, of speed {:.2f} over {:.2f}, with {}", host.name(),
-                                                host.core->speed, host.core->slowness, step.second));
+    timetable_.computed(step.first, host.id,
+                        fmt::format("{}, of speed {:.2f} over {:.2f}, with {}", host.name(), host.core->speed,
+                                    host.core->slowness, step.second));
   };
   steps.pop_front();
 }

@@ -28,6 +28,7 @@ struct DayOptions {
   bool wander = false;           // Speeds wander as those of virtual machines on shared hosts do.
   bool long_logs = false;        // Loading a slice costs as much early in a run as was measured later in one.
   bool print_steps = false;
+  bool no_queries = false;
   bool even_speeds = false;  // No server slows down for good.
   double force_cost = 1;     // Walks cost this many times the usual, which makes the steps long.
   // Without it the faults are those of the real day. With it each stops a server, and with 0 there are none.
@@ -55,8 +56,8 @@ class Day {
   // What a server has been told to do.
   struct Duties {
     Epoch epoch;
-    Step newest;       // That it has a plan for.
-    size_t plans = 0;  // Since it started. One of the slices that it backs up becomes hot in each step.
+    std::map<Step, size_t> tries;  // Of the steps that it has plans for. See Timetable::planned.
+    size_t plans = 0;              // Since it started. One of the slices that it backs up becomes hot in each step.
     std::set<SliceId> backed_up;
     std::deque<std::pair<Version, std::string>> steps;  // With a description of its work.
   };

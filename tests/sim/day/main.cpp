@@ -51,6 +51,7 @@ int main(int argc, char** argv) {
   app.add_flag("--wander", options.wander, "Speeds wander as those of virtual machines on shared hosts do");
   app.add_flag("--long-logs", options.long_logs,
                "Charge a young run the measured cost of loading a slice, not an estimate");
+  app.add_flag("--no-queries", options.no_queries, "No researchers come");
   app.add_flag("--even-speeds", options.even_speeds, "No server slows down for good");
   app.add_option("--force-cost", options.force_cost, "Walks cost this many times the usual, which makes steps long")
       ->check(CLI::PositiveNumber);

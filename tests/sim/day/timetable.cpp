@@ -18,20 +18,28 @@ double quantile(std::vector<double> values, double share) {
 
 }  // namespace
 
-void Timetable::planned(const Version& version, size_t owners) {
+size_t Timetable::planned(const Version& version, const std::set<ServerId>& owners) {
   const Instant now = timeline_.now();
   const auto [entry, is_new] = epochs_.try_emplace(version.epoch, EpochRecord{now, version.step});
-  if (entry->second.steps.try_emplace(version.step, Attempt{owners}).second) newest_owners_ = owners;
-  if (!is_new) return;
+  std::map<Step, Attempt>& steps = entry->second.steps;
+  const auto [attempt, is_first] = steps.try_emplace(version.step, Attempt{owners, owners});
+  if (is_first) newest_owners_ = owners.size();
+  if (!std::ranges::includes(owners, attempt->second.owners)) {
+    attempt->second.owners = owners;
+    for (auto later = attempt; later != steps.end(); ++later)
+      later->second = {later->second.owners, later->second.owners, later->second.number + 1};
+  }
+  if (!is_new) return attempt->second.number;
   std::erase_if(excuses_, [&](Instant when) { return now - when > kExcuseLasts; });
   entry->second.is_excused = epochs_.size() == 1 || !excuses_.empty();
   if (!excuses_.empty()) excuses_.erase(excuses_.begin());
+  return 0;
 }
 
-void Timetable::computed(const Version& version, const std::string& description) {
+void Timetable::computed(const Version& version, ServerId owner, const std::string& description) {
   EpochRecord& epoch = epochs_.at(version.epoch);
   Attempt& attempt = epoch.steps.at(version.step);
-  if (attempt.owners_left == 0 || --attempt.owners_left > 0) return;
+  if (attempt.owners_left.erase(owner) == 0 || !attempt.owners_left.empty()) return;
   const Instant now = timeline_.now();
   attempt.ended = now;
   ends_.emplace(version.step, now);

@@ -16,10 +16,11 @@ class Timetable {
   Timetable(const Timeline& timeline, bool verbose) : timeline_(timeline), verbose_(verbose) {}
 
   // A plan has reached some server. An epoch's first is for the step that it starts from, which is not computed.
-  void planned(const Version& version, size_t owners);
+  // Returns the number of the try at that step, which rises when a take gives it or an earlier step to other owners.
+  size_t planned(const Version& version, const std::set<ServerId>& owners);
   bool is_start(const Version& version) const { return epochs_.at(version.epoch).start == version.step; }
   // One owner has computed its part. The last one's `description` is printed with the step.
-  void computed(const Version& version, const std::string& description);
+  void computed(const Version& version, ServerId owner, const std::string& description);
   // Some server shows all steps before this one.
   void shown(Step end);
   Step end() const { return {commits_.size()}; }
@@ -39,7 +40,9 @@ class Timetable {
 
  private:
   struct Attempt {
-    size_t owners_left = 0;
+    std::set<ServerId> owners;
+    std::set<ServerId> owners_left;
+    size_t number = 0;
     std::optional<Instant> ended;
   };
   struct EpochRecord {
