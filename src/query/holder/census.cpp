@@ -12,7 +12,16 @@ using Corner = CensusTree::Corner;
 // A leaf's words. Offsets are from its low corner, in units of its width, and are weighted by mass.
 enum Word : uint8_t { kCount, kMass, kSquaredMass, kOffsetX, kOffsetY, kOffsetZ, kSquaredOffset, kWordsInLeaf };
 // These follow if the census names loners. They sum the very bits of the massive particles, and may wrap round.
-enum LonerWord : uint8_t { kMassiveCount = kWordsInLeaf, kMassBits, kPlaceX, kPlaceY, kPlaceZ, kWordsWithLoners };
+// The last is no sum, but the bits of the greatest mass.
+enum LonerWord : uint8_t {
+  kMassiveCount = kWordsInLeaf,
+  kMassBits,
+  kPlaceX,
+  kPlaceY,
+  kPlaceZ,
+  kGreatestMass,
+  kWordsWithLoners
+};
 
 size_t words_in_leaf(const pb::Census& census) {
   return census.names_loners() ? size_t{kWordsWithLoners} : size_t{kWordsInLeaf};
@@ -24,6 +33,8 @@ constexpr double kMassSteps = 1 << 26;
 constexpr double kSquaredMassSteps = 1 << 18;
 constexpr double kHeaviestSquared = 1 << 10;
 constexpr double kHeaviest = 0x1p35;
+// A census that names loners has a far smaller unit of mass, and this gives room for the square of the greatest.
+constexpr double kSquaredStepsWithLoners = 0x1p-8;
 
 constexpr int kTopBit = 63;
 constexpr size_t kMaxSplitCells = 1 << 16;  // Their leaves' words take 25 MB.
@@ -152,8 +163,8 @@ std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, con
   for (uint32_t index = 0; index < tree.leaves.size(); ++index) {
     const uint64_t* words = &sums.words[size_t{index} * kWordsWithLoners];
     if (words[kMassiveCount] == 1) {
-      lumps.push_back(
-          {index, {words[kPlaceX], words[kPlaceY], words[kPlaceZ]}, std::bit_cast<double>(words[kMassBits]), 0});
+      const auto mass = std::bit_cast<double>(words[kMassBits]);
+      lumps.push_back({index, {words[kPlaceX], words[kPlaceY], words[kPlaceZ]}, mass, 0, 1, mass});
     }
     if (words[kMassiveCount] <= 1 || words[kMass] == 0) continue;
     const CensusTree::Leaf& leaf = tree.leaves[index];
@@ -167,6 +178,12 @@ std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, con
     }
     const double rounding = std::clamp(static_cast<double>(words[kMassiveCount]) / weight, 0x1p-48, 1.0);
     if (leaf.width_bits > 0) lump.radius = width * std::sqrt(std::max(variance, rounding));
+    lump.heaviest = std::min(std::bit_cast<double>(words[kGreatestMass]), lump.mass);
+    const double relative = lump.heaviest / census.mean_mass();
+    lump.heavy_count =
+        words[kSquaredMass] == 0
+            ? lump.mass / lump.heaviest
+            : std::max(static_cast<double>(words[kSquaredMass]) / kSquaredStepsWithLoners / (relative * relative), 1.0);
     lumps.push_back(lump);
   }
   return lumps;
@@ -230,7 +247,9 @@ uint32_t LeafFinder::find(const Corner& position) {
     const auto weight = static_cast<double>(steps);
     words[kCount] += 1;
     words[kMass] += steps;
-    words[kSquaredMass] += whole(capped * capped * kSquaredMassSteps);
+    words[kSquaredMass] +=
+        whole(words_in_leaf_ == kWordsInLeaf ? capped * capped * kSquaredMassSteps
+                                             : relative_mass * relative_mass * kSquaredStepsWithLoners);
     words[kOffsetX] += whole(weight * x);
     words[kOffsetY] += whole(weight * y);
     words[kOffsetZ] += whole(weight * z);
@@ -238,12 +257,14 @@ uint32_t LeafFinder::find(const Corner& position) {
     if (words_in_leaf_ == kWordsInLeaf || particles.mass[i] == 0) continue;
     words[kMassiveCount] += 1;
     words[kMassBits] += std::bit_cast<uint64_t>(particles.mass[i]);
+    words[kGreatestMass] = std::max(words[kGreatestMass], std::bit_cast<uint64_t>(particles.mass[i]));
     for (int axis = 0; axis < 3; ++axis) words[kPlaceX + axis] += position[axis];
   }
 }
 
 Bytes CensusTaker::encode_sums() const {
-  return driftwell::encode_sums(words_.size(), words_, 0, words_.size(), {}, {});
+  return driftwell::encode_sums(words_.size(), words_, 0, words_.size(), {}, {},
+                                words_in_leaf_ == kWordsWithLoners ? kWordsWithLoners : 0);
 }
 
 }  // namespace driftwell
