@@ -683,3 +683,5 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.
 - A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. Review: pending.
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. One of two small satellites that overlap is still named. Review: pending
+- The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. Review: pending
+- The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. Review: pending

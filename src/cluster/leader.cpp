@@ -119,7 +119,10 @@ void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected)
 void Leader::do_without(const std::set<ServerId>& servers, const std::string& why) {
   if (!in_epoch()) return reopen(why, servers);
   const std::string obstacle = takes_.drop(servers, why);
-  if (obstacle.empty()) return leader_epoch_->storage->note_lost_servers();
+  if (obstacle.empty()) {
+    context_.event("failed servers dropped");
+    return leader_epoch_->storage->note_lost_servers();
+  }
   spdlog::debug("No server is dropped from the epoch, as {}", obstacle);
   reopen(why, servers);
 }

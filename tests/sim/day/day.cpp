@@ -49,6 +49,10 @@ Day::Day(const DayOptions& options)
     if (referee) referee(host);
     duties_[host.id].plans = 0;
   };
+  world_.on_event = [this, referee = world_.on_event](Host& host, std::string_view event) {
+    referee(host, event);
+    if (event == "failed servers dropped") timetable_.dropped();
+  };
   world_.on_plan = std::bind_front(&Day::take_plan, this);
   world_.on_view = [this, referee = world_.on_view](Host& host, const PoolView& view) {
     referee(host, view);

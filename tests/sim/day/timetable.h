@@ -29,6 +29,8 @@ class Timetable {
     fault_without_excuse();
     excuses_.push_back(timeline_.now());
   }
+  // The leader has dropped servers for a failure. That counts as an epoch, and needs an excuse too.
+  void dropped() { drops_.emplace_back(timeline_.now(), take_excuse()); }
   void fault_without_excuse() { faults_.push_back(timeline_.now()); }
   // From the first plan on, and with the time since the last commit.
   double longest_gap_s() const;
@@ -52,6 +54,7 @@ class Timetable {
     std::map<Step, Attempt> steps;
   };
 
+  bool take_excuse();
   void print_first_steps(Instant from) const;
 
   const Timeline& timeline_;
@@ -61,6 +64,7 @@ class Timetable {
   std::vector<Instant> commits_;
   std::vector<Instant> faults_;
   std::vector<Instant> excuses_;
+  std::vector<std::pair<Instant, bool>> drops_;  // With whether each is excused.
   size_t newest_owners_ = 0;
 };
 
