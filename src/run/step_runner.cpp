@@ -222,9 +222,10 @@ void StepRunner::prepare_takeover(SliceId slice, Step step) {
 
 void StepRunner::mark_committed(Step step, bool run_goes_on) {
   committed_ = step;
-  // A server that has left the plans keeps its last one.
-  assignments_.erase(assignments_.begin(), assignments_.lower_bound(std::min(step, assignments_.rbegin()->first)));
-  ended_.erase(ended_.begin(), ended_.upper_bound(step));
+  // Only a false message calls a step committed that this server has not reported.
+  const Step kept = std::min({step, unreported_, assignments_.rbegin()->first});
+  assignments_.erase(assignments_.begin(), assignments_.lower_bound(kept));
+  ended_.erase(ended_.begin(), ended_.lower_bound(kept));
   new_holders_.forget_before(step);
   warmer_.mark_committed(version(step), run_goes_on);
 }

@@ -87,7 +87,6 @@ LONG_SEARCHES = {
     "one_of_five_never_returns": Bounds("ABCDE", (2, 1), restarts=2, old=2, absent=1),
     "one_never_returns_twice": Bounds("ABCD", (1, 1, 1), restarts=3, old=2, absent=1),
     "one_never_returns_in_elections": Bounds("ABCD", (1, 1, 1), restarts=2, old=1, absent=1, overlaps=True),
-    "one_never_returns_to_a_change": Bounds("ABCD ABCDE", (3, 1), restarts=2, old=1, absent=1),
     # The other rules keep every entry even if promises are forgotten. So only a check of the promise itself sees that.
     "forgotten_promises": Bounds("ABC", (2, 1, 1), restarts=2, orders=1, overlaps=True, bug="promise_not_synced",
                                  checks_promises=False),

@@ -38,8 +38,8 @@ BUGS = {
         ("cluster/driver/run_session.cpp", "relay_.forget_reports();", ""),
     ],
     "commit-before-the-new-copy": [
-        ("cluster/driver/plan_mender.cpp", "while (1 + slice.backups.size() < std::min(copies, copies_) ||",
-         "while (copies == 0 ||"),
+        ("cluster/driver/plan_mender.cpp", "if (!is_short && any_holder(is_elsewhere)) return;",
+         "if (is_short || any_holder(is_elsewhere)) return;"),
     ],
     "void-work-accepted": [
         ("run/step_runner.cpp", "take < assignments_.at(round.step)->repeated_in", "take > take + 1"),

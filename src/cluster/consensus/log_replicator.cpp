@@ -89,10 +89,11 @@ void LogReplicator::enrol_participant(ServerId server) {
   note_taken_in(*member);
 }
 
-// The append that is being issued has the next revision.
+// A process counts from its first append, which may be the one that is being issued.
 void LogReplicator::note_taken_in(pb::MemberEntry& member) const {
   member.set_taken_in_epoch(draft_.epoch());
-  member.set_taken_in_revision(draft_.revision() + 1);
+  const auto first = caught_up_.find(id_of(member.server()));
+  member.set_taken_in_revision(first == caught_up_.end() ? draft_.revision() + 1 : first->second);
 }
 
 void LogReplicator::enrol_participants(const std::set<ServerId>& tree) {
@@ -229,7 +230,7 @@ std::set<uint64_t> LogReplicator::catch_up_newcomers(const std::set<ServerId>& t
   std::map<RunId, uint64_t> lacking;
   std::map<RunId, uint64_t> tails;
   for (const ServerId id : tree) {
-    if (!caught_up_.insert(id).second) continue;
+    if (!caught_up_.try_emplace(id, draft_.revision() + 1).second) continue;
     amended_ = true;
     const pb::NodeStatus& status = participants_.at(id);
     pb::MemberEntry* member = find_member(draft_, id);

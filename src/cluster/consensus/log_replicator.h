@@ -123,8 +123,9 @@ class LogReplicator {
   Step tree_step_;
   std::shared_ptr<const Plan> tree_plan_;
   std::map<RunId, Version> stored_;
-  std::set<ServerId> caught_up_;  // Have been sent the cluster configuration and the commits that they lacked.
-  std::set<ServerId> enrolled_;   // Are in the draft as they describe themselves.
+  // Have been sent the cluster configuration, in this revision, and the commits that they lacked.
+  std::map<ServerId, uint64_t> caught_up_;
+  std::set<ServerId> enrolled_;  // Are in the draft as they describe themselves.
 
   struct InFlight {
     std::map<RunId, Version> stored;

@@ -107,17 +107,27 @@ void PlanMender::add_backups(SlicePlan& slice, size_t copies, const SlicePlan* n
   };
   const auto is_permanent = [](const ServerTraits& server) { return !server.is_guest; };
   const std::set<ServerId> partners = partners_of(slice.owner, plan);
-  while (1 + slice.backups.size() < std::min(copies, copies_) || !any_holder(is_permanent)) {
+  const auto shares_a_lab = [&](const ServerTraits& server) {
+    return any_holder([&](const ServerTraits& holder) { return holder.lab == server.lab; });
+  };
+  for (;;) {
+    const bool is_short = 1 + slice.backups.size() < std::min(copies, copies_) || !any_holder(is_permanent);
+    const auto is_elsewhere = [&](const ServerTraits& holder) {
+      return any_holder([&](const ServerTraits& other) { return other.lab != holder.lab; });
+    };
+    if (!is_short && any_holder(is_elsewhere)) return;
     std::vector<ServerId> candidates;
     for (const auto& [id, server] : traits_) {
       const bool may_hold = plan.parents.contains(id) && !holds(slice, id) && !shares_a_machine(slice, id);
-      if (may_hold && (!server.is_guest || any_holder(is_permanent))) candidates.push_back(id);
+      const bool helps =
+          is_short ? !server.is_guest || any_holder(is_permanent) : !server.draining && !shares_a_lab(server);
+      if (may_hold && helps) candidates.push_back(id);
     }
+    if (candidates.empty() && !is_short) return;
     if (candidates.empty()) throw Error("no further machine can back up slice {}", slice.id);
     const ServerId backup = std::ranges::min(candidates, {}, [&](ServerId id) {
       const ServerTraits& server = traits_.at(id);
-      const bool shares_a_lab = any_holder([&](const ServerTraits& holder) { return holder.lab == server.lab; });
-      return std::tuple(server.draining, shares_a_lab, !neighbour || !holds(*neighbour, id),
+      return std::tuple(server.draining, shares_a_lab(server), !neighbour || !holds(*neighbour, id),
                         server.is_guest || server.store_limit_bytes > 0, !partners.contains(id), backups_added_[id]);
     });
     if (!neighbour || !holds(*neighbour, backup)) ++backups_added_[backup];

@@ -5,6 +5,7 @@
 //  - Whoever stays keeps all that it owns and backs up.
 //  - A dropped owner's slice passes to an *heir*, which holds it in the step before.
 //  - From the stored step on, each slice keeps its number of copies, on as many machines, and not only on guests.
+//    It gets one more if they would all be in one lab.
 //
 // The balancer improves on its choices in the plans that follow.
 #pragma once

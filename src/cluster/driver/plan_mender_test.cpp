@@ -54,12 +54,13 @@ TEST_F(PlanMenderTest, DoesNotCountOnABackupThatAnEarlierTakeHasOnlyBegunToFill)
 TEST_F(PlanMenderTest, LeavesASliceWithTheOwnerThatWasToGiveItToTheDroppedServer) {
   const Plan before = plan_with({{3, 2}}), after = plan_with({{2, 5}});
   PlanMender mender({2}, workers_);
-  EXPECT_EQ(mender.mend_later(after, mender.mend_stored(before, before, after)).slices, plan_with({{3, 5}}).slices);
+  EXPECT_EQ(mender.mend_later(after, mender.mend_stored(before, before, after)).slices, plan_with({{3, 5, 4}}).slices);
 }
 
 TEST_F(PlanMenderTest, BacksUpAGuestOnAPermanentServerOfAnotherMachine) {
   const Plan plan = plan_with({{2, 3}});
   for (const ServerId id : {3, 4}) server(id).is_guest = true;
+  server(4).draining = true;
   server(6).machine = server(1).machine = server(3).machine;
   EXPECT_EQ(PlanMender({2}, workers_).mend_stored(plan, plan, plan).slices, plan_with({{3, 5}}).slices);
   server(5).is_guest = true;
