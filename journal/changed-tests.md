@@ -685,3 +685,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. One of two small satellites that overlap is still named. Review: pending
 - The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. Review: pending
 - The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. Review: pending
+- `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. Review: pending

@@ -790,12 +790,19 @@ class Stage : Actors {
     });
   }
 
+  // A leader gives a step one digest, so an append that a single server has logged must be the last of its epoch.
+  Host& lose_a_follower_with_its_epoch() {
+    Host& host = *followers(1).front();
+    host.cut_power();
+    leader().restart();
+    return host;
+  }
+
   // A server was the only one to log its newest step with a spoiled digest, in a later epoch than the true one. It must
   // take the true one when it returns, whether to a running pool or to an election.
   void return_with_another_digest() {
     advance(run_, 8);
-    Host& host = *followers(1).front();
-    host.cut_power();
+    Host& host = lose_a_follower_with_its_epoch();
     advance(run_, 2 * kStepsInFlight);
     MetadataRecord record = *read_metadata_record(host.disk);
     History& history = record.histories.at(run_.id());
@@ -822,8 +829,7 @@ class Stage : Actors {
   void return_with_a_spoiled_tail() {
     Chance& chance = world.timeline.chance;
     advance(run_, 8);
-    Host& host = *followers(1).front();
-    host.cut_power();
+    Host& host = lose_a_follower_with_its_epoch();
     MetadataRecord record = *read_metadata_record(host.disk);
     History& history = record.histories.at(run_.id());
     const Step first = history.end();
