@@ -119,7 +119,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
   ledger_.report(from, std::move(accused), context_.now(), context_.suspicion_timeout);
 
   Verdict verdict;
-  bool is_of_a_lab = false;
+  bool is_of_links = false;  // Then only a prepare round shows who else is cut off.
   for (const pb::Delays::Silent& silent : delays.silent()) {
     if (verdict.suspected.contains(from) || verdict.suspected.contains(silent.server())) continue;
     std::optional<Culprit> culprit = widen(explain({from, silent.server()}));
@@ -130,7 +130,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
       culprit = Culprit{{.server = silent.server()}, {silent.server()}};
     }
     verdict.why = fmt::format("{} hears nothing from {}", places_[from].name, places_[silent.server()].name);
-    is_of_a_lab |= culprit->party.is_lab();
+    is_of_links |= culprit->party.is_lab() || !silent.watched();
     if (is_own_lab(culprit->party)) continue;
     const std::string& own_lab = context_.options.self.lab();
     has_fault_elsewhere_ |= places_[from].lab != own_lab && places_[silent.server()].lab != own_lab;
@@ -147,7 +147,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
   const auto is_explained = [&](const auto& entry) {
     return verdict.suspected.contains(entry.first.accuser) || verdict.suspected.contains(entry.first.accused);
   };
-  verdict.is_whole_fault = !is_of_a_lab && (std::ranges::includes(exited, verdict.suspected) ||
+  verdict.is_whole_fault = !is_of_links && (std::ranges::includes(exited, verdict.suspected) ||
                                             std::ranges::all_of(ledger_.standing(), is_explained));
   return verdict;
 }
