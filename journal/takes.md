@@ -10,7 +10,7 @@ A guest needed six to eight steps to leave, and has 18 s. With steps of 3.9 s, e
 | Question | Chosen | Rejected |
 |---|---|---|
 | How a guest leaves in time | A take, whatever it holds | Taking it out of the tree in its first plan without slices. That still needs two steps and their records, so it fails from steps of about 7 s on |
-| From which step an heir goes on | The last that the leader knows to be stored | Asking the heirs. Records go only when the next walk begins, so they seldom have more, and the question costs a round trip |
+| From which step an heir goes on | The last that the leader knows to be stored | Asking the heirs, which costs a round trip. That was a wrong guess (see below) |
 | What the message holds | All plans since the committed step, the first of them whole | Changes alone. Plans can be lost with a relay, and a server can miss a take. The price is the bytes of an epoch's first plan |
 | When a new backup gets its slice | At once, for the stored step, and it reports that | With the next step. The slice would have one copy for a step longer, and for ever in a paused run |
 | How a dropped server returns | In a later term of the same channel | By a new epoch, as before. Each fault would then still cost one, only later |
@@ -26,6 +26,8 @@ The release of a departing server by way of later plans is deleted, and so is th
 ## Wrong guesses
 
 - **That every verdict against one server can be a take.** When a quarter of the pool lost its links to another quarter, each take dropped one server and forgot the evidence against the rest. The gap was two steps and 5.6 s, where 5 s are promised. Failing links now end the epoch, as before.
+- **That heirs seldom hold a later step than the stored one.** Most servers finish early, and have sent their records while the pool waits for the last. A take then repeated a step that a new epoch adopts, and a gap grew from 4.4 to 5.2 s.
+  So an owner's failure still ends the epoch if a step is finished but not stored. A guest's exit does not.
 - **That takes need not mend a run at rest.** A paused active run beside side runs is common, and every fault then still ended the epoch.
 - **That the model would catch a take which keeps the excuses of slow disks.** It does not, since the rule about old disks covers for it. The simulator's referee counts the synced journals instead.
 
@@ -37,14 +39,15 @@ Spin catches a drop that leaves no confirmed majority, and a rejoined server tha
 ## What it gains
 
 A take does **not** yet make an owner's failure cheaper for the active run, because all workers repeat the step. The design study predicted that.
-With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with takes, and 37 with a new epoch for each fault (one seed, one program with a switch, with queries).
+With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take for each fault, and 37 with a new epoch for each fault (one seed, one program with a switch, with queries).
 
 ## What is left
 
 1. **Keeping finished work.** This has nearly all of the gain for faults. In that day the repeated step took 2.1 s, and often every survivor had finished it before.
    A way without cost to calm steps: when `LocalDomain::wind_back` undoes a finished step, it keeps that step's kicks, diagnostics and tally. The repeat builds its tree, sets the slice's buckets aside (`WorkQueue::set_aside`), and applies the kicks again.
    Of an unfinished walk it copies the forces of the buckets that have no job left. The balancer must then ignore the loads of repeated steps. Copying all forces in every step would be simpler, but costs 16 bytes a particle and an estimated 1 to 2% of a step.
-2. **The steps after a fault.** They took 1.5 to 2.2 s where calm ones take 1.1 s, with takes or without, while slices were copied and the stretches of the curve grew from 24 to over 50.
-3. **More uses.** Stragglers, servers that give up, and delays still end the epoch. So does any change of servers in a pool without an active run, and a return while that run is paused.
-4. **The thresholds** that the study would delete are all still there.
-5. A channel keeps a small entry for each guest that its epoch has ever had.
+2. **Asking the heirs** for the finished steps, so that a take can adopt them.
+3. **The steps after a fault.** They took 1.5 to 2.2 s where calm ones take 1.1 s, with takes or without, while slices were copied and the stretches of the curve grew from 24 to over 50.
+4. **More uses.** Stragglers, servers that give up, and delays still end the epoch. So does any change of servers in a pool without an active run, and a return while that run is paused.
+5. **The thresholds** that the study would delete are all still there.
+6. A channel keeps a small entry for each guest that its epoch has ever had.

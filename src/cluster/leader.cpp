@@ -10,6 +10,18 @@
 #include "store/wire.h"
 
 namespace driftwell {
+namespace {
+
+// A take would repeat such a step. A prepare round finds out whether these owners' records have arrived, and adopts it.
+bool has_finished_unstored_step(const Leadership& lead, const std::set<ServerId>& servers) {
+  const StepCoordinator* steps = lead.coordinator();
+  const std::optional<Version> stored = lead.replicator().stored_version(lead.epoch()->run);
+  const auto is_theirs = [&](const SlicePlan& slice) { return servers.contains(slice.owner); };
+  return steps && stored && steps->observed() > stored->step &&
+         std::ranges::any_of(steps->latest().plan->slices, is_theirs);
+}
+
+}  // namespace
 
 Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
                const std::optional<pb::Relief>& inherited)
@@ -118,6 +130,10 @@ void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected)
 
 void Leader::do_without(const std::set<ServerId>& servers, const std::string& why) {
   if (!in_epoch()) return reopen(why, servers);
+  if (is_running() && has_finished_unstored_step(*this, servers)) {
+    context_.event("finished step left to a new epoch");
+    return reopen(why, servers);
+  }
   const std::string obstacle = takes_.drop(servers, why);
   if (obstacle.empty()) {
     context_.event("failed servers dropped");
