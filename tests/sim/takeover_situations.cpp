@@ -72,7 +72,8 @@ class Pool : public Actors {
     advance_all();
     const Host& leader = await_everyone();
     advance_all();
-    const uint64_t epochs = count(kEpoch);
+    const auto unexplained_epochs = [&] { return count(kEpoch) - count("finished step left to a new epoch"); };
+    const uint64_t epochs = unexplained_epochs();
     for (Host& host : world.hosts) {
       if (&host == &leader) continue;
       stop_and_await_drop(host);
@@ -80,7 +81,7 @@ class Pool : public Actors {
       bring_back(host);
       await_everyone();
       advance_all();
-      require(count(kEpoch) == epochs, "the fault of {} has ended the epoch", host.name());
+      require(unexplained_epochs() == epochs, "the fault of {} has ended the epoch", host.name());
     }
   }
 

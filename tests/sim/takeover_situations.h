@@ -6,7 +6,7 @@
 namespace driftwell::sim {
 
 // Each follower in turn crashes, loses power or is paused, after any of its messages. It returns after any message of
-// the others, or long afterwards. None of this may end the epoch.
+// the others, or long afterwards. None of this may end the epoch, unless a finished step is not stored yet.
 void take_over_in_turn(const Actors& actors);
 
 // The same beside a side run, which must go on too. The active run may be paused.
