@@ -688,3 +688,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. Review: pending
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). Review: pending
 - The new situation `takeovers` first demanded that no follower's fault ends the epoch. It now allows one epoch each time that the leader [leaves a finished step to one](takes.md#wrong-guesses), which the gap in `hang_12_s_into_a_large_run` made necessary ("Allow the epoch that adopts a finished step"). **It demands less,** and every other epoch still fails it. Review: pending
+- `overtaken-append` and half of the rounds of `power-cut-after-a-promise` need a new epoch under the same leader, and got it by killing a follower ("Have a follower give up where two situations need an epoch"). That follower's disk now fails instead, and it restarts afterwards. The checks are the same. Review: pending
