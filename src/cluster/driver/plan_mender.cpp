@@ -154,7 +154,8 @@ Plan PlanMender::mend_stored(Plan plan, const Plan& as_stored, const Plan& next)
     std::vector<ServerId> sure = holders_of(slice);
     const size_t copies = sure.size();
     std::erase_if(sure, [&](ServerId holder) { return !holds(*stored.find(slice.id), holder); });
-    std::ranges::stable_partition(sure, [&](ServerId holder) { return in_next && in_next->owner == holder; });
+    std::stable_partition(sure.begin(), sure.end(),
+                          [&](ServerId holder) { return in_next && in_next->owner == holder; });
     choose_heir(slice, sure, plan);
     add_backups(slice, copies, in_next, plan);
   }
@@ -170,7 +171,7 @@ Plan PlanMender::mend_later(Plan plan, const Plan& before) {
     const SlicePlan* in_before = earlier.find(slice.id);
     const size_t copies = 1 + slice.backups.size();
     std::vector<ServerId> candidates = holders_of(in_before ? *in_before : slice);  // A new slice starts empty.
-    std::ranges::stable_partition(candidates, [&](ServerId server) { return holds(slice, server); });
+    std::stable_partition(candidates.begin(), candidates.end(), [&](ServerId server) { return holds(slice, server); });
     choose_heir(slice, candidates, plan);
     add_backups(slice, copies, in_before, plan);
   }
