@@ -55,7 +55,8 @@ std::optional<Job> NewHolders::next_job() {
     for (const auto& [id, slice] : step.slices) {
       if (slice.owed.empty() || !store_.holds(id, step.version)) continue;
       return make_job(
-          "load", [&domain = context_.domain, id, version = step.version] { return domain.whole_slice(id, version); },
+          "load",
+          [&domain = context_.domain, id = id, version = step.version] { return domain.whole_slice(id, version); },
           [this](const SliceRecord& record) {
             const auto step = steps_.find(record.info.version.step);
             if (step == steps_.end()) return;

@@ -68,7 +68,7 @@ std::map<RunId, StepCoordinator::Mending> Takes::mend(const std::set<ServerId>& 
 
   std::map<RunId, StepCoordinator::Mending> mendings;
   for (const auto& [id, stint] : epoch.stints) {
-    const auto has_a_part = [&](ServerId server) { return stint.servers.contains(server); };
+    const auto has_a_part = [&part = stint.servers](ServerId server) { return part.contains(server); };
     if (id != epoch.run && std::ranges::none_of(servers, has_a_part)) continue;
     if (!stint.number) continue;  // Its poll for a start fails, and is repeated.
     const pb::Run* run = find_run(lead_.config(), id);
