@@ -704,3 +704,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). Review: pending
 - The new situation `takeovers` first demanded that no follower's fault ends the epoch. It now allows one epoch each time that the leader [leaves a finished step to one](takes.md#wrong-guesses), which the gap in `hang_12_s_into_a_large_run` made necessary ("Allow the epoch that adopts a finished step"). **It demands less,** and every other epoch still fails it. Review: pending
 - `overtaken-append` and half of the rounds of `power-cut-after-a-promise` need a new epoch under the same leader, and got it by killing a follower ("Have a follower give up where two situations need an epoch"). That follower's disk now fails instead, and it restarts afterwards. The checks are the same. Review: pending
+- `test_a_replayed_step_is_that_of_evolve_from_both_directions` names the pin that it releases ("Name the pin whose step must go"). After a release without a number the step now stays on purpose, so the test waited in vain. Its wait and all else are the same. Review: pending.

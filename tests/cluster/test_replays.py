@@ -65,7 +65,8 @@ def test_a_replayed_step_is_that_of_evolve_from_both_directions(finished_run, re
     runs.operate("submit", "--branch", 13, "--run", "past", "--name", "branch", "--steps", 15)
     assert runs.wait_for("branch")["digest"] == digests[15]
     assert replay(runs, 3, "branch")["stage"] == "ready"
-    assert runs.ask("branch", "steps/3/pin", "DELETE").status == 200
+    number = json.loads(runs.ask("branch", "steps/3/pin?pin=0", "DELETE").body)["pin"]
+    assert runs.ask("branch", f"steps/3/pin?pin={number}", "DELETE").status == 200
     wait_until(lambda: runs.ask("past", "steps/3/replay").status == 410, "the released step to go")
 
     past = client.connect(runs.pool.servers[1].url, runs.pool.token, run="past")
