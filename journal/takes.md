@@ -38,6 +38,21 @@ Spin catches a drop that leaves no confirmed majority, and a rejoined server tha
 
 ## What it gains
 
+These are simulated days of 24 members and 4 guests, as in `driftwell_day --servers 24 --guests 4 --even-speeds --no-queries --slowdown 0 --force-cost 4 --fault-every 0 --guest-every 30`.
+The pace is the share of the steps of the same day without changes. Nothing was measured on real processes, or on large pools.
+
+| Calm step | Changes | Steps | Pace | Target | New epochs |
+|---|---|---|---|---|---|
+| 1.0 s | A guest leaves and another joins every 30 s (two seeds) | 104 of 118, and 108 of 117 | 88 and 92%: **missed** | 95% | 0 |
+| 4.1 s | Two of each every 50 s | 42 of 49 | 86% | | 0 |
+| 9.8 s | Two of each every 100 s | 34 of 41 | 83% | | 0 |
+| 29 s | Two of each every 225 s | 24 of 31 | 77% | | 0 |
+| 1.0 s | A member is paused, killed or unplugged every 10 s | 66 of 118 | 56%: **missed** | 85% | 3, and 11 takes |
+| 1.0 s | The same every 3 s | 32 of 118 | 27%: **missed** | 55% | 6, and 24 takes |
+
+In the first row the median step is 7 to 11% longer than a calm one, which is nearly the whole loss. A guest's slices go to others within a step or two, while the balancer needs many steps to give the newcomer its share.
+That cause is read from the steps' printed loads, and no second attempt was made.
+
 A take does **not** yet make an owner's failure cheaper for the active run, because all workers repeat the step. The design study predicted that.
 With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take for each fault, and 37 with a new epoch for each fault (one seed, one program with a switch, with queries).
 
@@ -50,4 +65,5 @@ With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take
 3. **The steps after a fault.** They took 1.5 to 2.2 s where calm ones take 1.1 s, with takes or without, while slices were copied and the stretches of the curve grew from 24 to over 50.
 4. **More uses.** Stragglers, servers that give up, and delays still end the epoch. So does any change of servers in a pool without an active run, and a return while that run is paused.
 5. **The thresholds** that the study would delete are all still there.
-6. A channel keeps a small entry for each guest that its epoch has ever had.
+6. The simulator has five new planted bugs, which fit the source but have not been run: `two-takes-counted`, `commit-before-the-new-copy`, `void-work-accepted`, `no-term-fence` and `a-tenth-may-be-absent`.
+7. A channel keeps a small entry for each guest that its epoch has ever had.
