@@ -680,21 +680,18 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P322 lets a token save a further second for searches for systems (539ca5ae). **The promise was relaxed,** in the commit of the product's change. It is justified, since one search's debt froze the page. The lasting share is the same, a new test holds it, and the limits of `test_token_limits.py` are unchanged.
 - P146, P278, P280, P284 and P285 follow the tracked systems, in the commit of the product's change. **They promise less,** which the new method justifies: a system without a label must be a peak of density in the step `since`, and in a large run needs more than 100 particles. `bench/catalogue_accuracy.py` now gives both sides the labels, so it is no longer an independent check of finding.
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
-- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.
-- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. Review: pending.
-- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. One of two small satellites that overlap is still named. Review: pending
-- The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. Review: pending
-- The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. Review: pending
-- `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. Review: pending
-- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). Review: pending
-- The new situation `takeovers` first demanded that no follower's fault ends the epoch. It now allows one epoch each time that the leader [leaves a finished step to one](takes.md#wrong-guesses), which the gap in `hang_12_s_into_a_large_run` made necessary ("Allow the epoch that adopts a finished step"). **It demands less,** and every other epoch still fails it. Review: pending
-- `overtaken-append` and half of the rounds of `power-cut-after-a-promise` need a new epoch under the same leader, and got it by killing a follower ("Have a follower give up where two situations need an epoch"). That follower's disk now fails instead, and it restarts afterwards. The checks are the same. Review: pending
 - Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. **As strict.**
 - A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
+- The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. **As strict.** The old trigger no longer opens an epoch, and the bystander now suffers two faults in place of one.
+- The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. **As strict.** A take uses up a fault's excuse as an epoch does. The tests that demand an unchanged epoch beside a replay or a side run would not notice a false take.
+- `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. **Justified,** since the forged log was one that no leader can write. The situations gain a fault and lose no check.
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). **Stricter.** It settles the objection above for these scenes. The diffuse satellites and the swarm still need `sources`.
+- The new situation `takeovers` first demanded that no follower's fault ends the epoch. It now allows one epoch each time that the leader [leaves a finished step to one](takes.md#wrong-guesses), which the gap in `hang_12_s_into_a_large_run` made necessary ("Allow the epoch that adopts a finished step"). **It demands less,** and every other epoch still fails it. **Accepted, with a reservation.** The situation is new, and the released bound on the gap was kept by changing the product. But it takes the leader's word for the excuse, and demands no least number of takes.
+- `overtaken-append` and half of the rounds of `power-cut-after-a-promise` need a new epoch under the same leader, and got it by killing a follower ("Have a follower give up where two situations need an epoch"). That follower's disk now fails instead, and it restarts afterwards. The checks are the same. **As strict.** The planted bugs that these situations catch were not run again by the reviewer.
 - Another model, which wrote none of them, judged the entries from that on the tests' ports onward. It read the diffs since df3b5508, and ran nothing.
 - Four expected failures of `test_tracked_systems.py` became ordinary tests with the same scenes, seeds and limits (f35d9241, a44b7123). The resting galaxy must now also move at under 1 km/s. **Stricter,** but they share their commits with the product's code, against the rule. So do three fixtures that follow a changed interface, two in `systems_test.cpp` and one in `scheduler_test.cpp`, whose limits are the same.
 - The reference of `bench/catalogue_accuracy.py` was changed after it had shown 11 misses among 427 satellites, and that explained ten of them (7b5d02d4). It now repeats its unbinding in the finder's two frames, and takes from the catalogue whose debris a satellite has caught. **Justified, though looser.** The old reference could not count a swallowed satellite, the 5% stay, and the published figure is from fresh seeds. But it now shows only that the finder follows its own definition, and cannot see a capture that is wrong but bound.
 - P319 lets a server without a leader answer about a step, if a majority says that it has missed nothing (ad1379b7). **Justified.** Answers must be as current as before, and the new situation `no-leader`, with its planted bug, demands a 503 from a server that is cut off. It shares its commit with the product's code.
 - The first figures of the new test of counts were replaced before any full run of the tests had used them (d052a2e8). **Accepted,** since three fell and no released limit moved. But the pool's bytes rose from 27.67 to 35.04, and the commit does not say why.
 - After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
+- A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
