@@ -51,7 +51,7 @@ The pace is the share of the steps of the same day without changes. Nothing was 
 | 1.0 s | The same every 3 s | 32 of 118 | 27%: **missed** | 55% | 6, and 24 takes |
 
 In the first row the median step is 7 to 11% longer than a calm one, which is nearly the whole loss. A guest's slices go to others within a step or two, while the balancer needs many steps to give the newcomer its share.
-That cause is read from the steps' printed loads, and no second attempt was made.
+That cause is read from the loads of a similar day, is not proved, and no second attempt was made.
 
 A take does **not** yet make an owner's failure cheaper for the active run, because all workers repeat the step. The design study predicted that.
 With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take for each fault, and 37 with a new epoch for each fault (one seed, one program with a switch, with queries).
