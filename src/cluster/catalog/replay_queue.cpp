@@ -95,8 +95,10 @@ std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const 
     const double share = share_for(purpose);
     const pb::Run* oldest =
         std::ranges::min(queue, {}, [](const pb::Run* run) { return run->replay().stage_began_ms(); });
+    const bool does_a_run_wait = holds_up_a_run(config, histories, *queue.front());  // Then no other begins.
     std::vector<const pb::Run*> going_on;
     for (const pb::Run* run : queue) {
+      if (does_a_run_wait && run->has_suspended_at()) continue;
       if (is_restoring(*run) && run != queue.front() && run != oldest) going_on.push_back(run);
     }
     // A new start costs several steps, so those that are under way keep their places.
