@@ -50,10 +50,16 @@ Without waypoints, and with nobody reading `latest`, a shown step of a fast run 
 
 The last row is the gain of restoring independent stretches at the same time, since no lease has a part in it. The waits for room are counted from the pool's start, so the one that is left may be that of the losses.
 
-**The bytes written did not show a gain on real servers.** With two million particles a server on 4 GiB, both wrote 7.4 to 7.6 bytes a particle and step. But the steps took 1.2 s and the run ended at step 120, which is too slow and too short for the waypoints that had written 13.6.
+**The bytes written fell, but 8 is not shown where 13.6 was measured.** With two million particles a server on 4 GiB, both wrote 7.4 to 7.6 bytes a particle and step. But the steps took 1.2 s and the run ended at step 120, which is too slow and too short for the waypoints that had written 13.6.
+At a sixteenth of that size, with 375,000 particles, disks of 256 MiB and 300 steps of 0.6 s, a412eb5d wrote 15.2 bytes and this design 10.3. That is one trial each on crowded cores, and we did not find where the rest goes.
 In the model of `visitor_room_test.cpp`, ten minutes with steps of 0.6 s now write 7.7 bytes.
 
 In that model's working day on 8 GiB, 9, 17 and 99 of 11,900 queries need a replay, with steps of 1.4, 1 and 0.7 s.
+
+## What went wrong on the way
+
+Thinned steps first stayed wherever the pool as a whole had room, and so filled the one small disk that a run with three copies needed. `test_unequal_disks.py` found that.
+Other stretches first began even while a run waited for one, which two older tests forbid.
 
 ## What was not done
 
