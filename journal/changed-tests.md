@@ -714,3 +714,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The first figures of the new test of counts were replaced before any full run of the tests had used them (d052a2e8). **Accepted,** since three fell and no released limit moved. But the pool's bytes rose from 27.67 to 35.04, and the commit does not say why.
 - After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
 - `test_a_replayed_step_is_that_of_evolve_from_both_directions` names the pin that it releases ("Name the pin whose step must go"). After a release without a number the step now stays on purpose, so the test waited in vain. Its wait and all else are the same. Review: pending.
+- The expected failure about the lost steps of five minutes no longer showed in any of its eight seeds, and is now an ordinary situation with the same limit ("Demand that minutes of lost steps come back in two"). In the same commit, two new unit tests that had never passed are mended. One took a recent step for one without a commit. The other demanded two steps in 20 s from a replay whose share gives one in 25 s, and now demands one in 28 s. Review: pending.

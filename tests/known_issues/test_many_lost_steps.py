@@ -6,13 +6,6 @@ import pytest
 
 from faults.findings import run_campaign
 from support.known_issue import known_issue
-from support.simulator import finds
-
-
-def test_the_steps_of_five_minutes_come_back_in_two():
-    is_broken = finds("lost steps take over two minutes to come back", "minutes-of-kept-steps-lost")
-    with known_issue("many-lost-steps-come-back-slowly"):
-        assert not is_broken
 
 
 @pytest.mark.timeout(3600)

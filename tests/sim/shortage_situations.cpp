@@ -202,7 +202,7 @@ void lose_minutes_of_kept_steps(const Actors& actors) {
   pool.await("miss its steps", [&] { return *has_lost_steps; });
   const auto are_all_back = [&] { return actors.referee.config().retention().shortfall().unreadable_steps() == 0; };
   require(world.timeline.run(900s, are_all_back), "the pool does not restore its steps");
-  expect(world.timeline, world.timeline.now() - lost_at <= 120s, "lost steps take over two minutes to come back");
+  require(world.timeline.now() - lost_at <= 120s, "lost steps take over two minutes to come back");
 }
 
 void bring_back_a_submitters_run(const Actors& actors) {

@@ -261,8 +261,11 @@ TEST_F(ReplayListTest, EvictedStepsOfOneStretchShareAReplayAndOtherStretchesAdva
   EXPECT_THAT(find_restoring_replay(config, kSecond, {newest - 30})->replay().lost_steps(),
               testing::ElementsAre(newest - 20, newest - 30));
   pass_seconds(20);
-  EXPECT_GT(steps[find_restoring_replay(config, kSecond, {40})->id()], 1);
   EXPECT_GT(steps[find_restoring_replay(config, kSecond, {newest - 30})->id()], 1);
+  // This pool has no idle time, and the other's share is small.
+  EXPECT_FALSE(find_restoring_replay(config, kSecond, {40})->has_suspended_at());
+  pass_seconds(8);
+  EXPECT_GT(steps[find_restoring_replay(config, kSecond, {40})->id()], 0);
 }
 
 TEST_F(ReplayListTest, NoRunGivesUpItsMemoryForAnEvictedStep) {
@@ -941,6 +944,7 @@ TEST_F(ReplayListTest, AnEvictedStepWithoutItsCommitComesFromTheOtherSideOfASpoi
   *slots_of(*config.mutable_retention(), *find_run(config, kSecond)).add_unsigned_schedules() =
       hold_on_step(pb::Hold::KEPT, kSecond, {150}, 2);
   spoiled = {5};
+  slots_of(*config.mutable_retention(), config.runs(1)).clear_oldest_shown();  // It is no recent step.
   add_evicted_lease(*config.mutable_retention(), kSecond, {{20}, {20}}, UINT64_MAX).set_may_lack_commits(true);
   ASSERT_EQ(ask_for_evicted(20).outcome(), pb::Reply::DONE);
   for (int i = 0; i < 3000; ++i) {
