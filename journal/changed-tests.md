@@ -721,3 +721,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - `test_a_replayed_step_is_that_of_evolve_from_both_directions` names the pin that it releases ("Name the pin whose step must go"). After a release without a number the step now stays on purpose, so the test waited in vain. Its wait and all else are the same. Review: pending.
 - A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
 - The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. Review: pending
+- The expected failure about the lost steps of five minutes no longer showed in any of its eight seeds, and is now an ordinary situation with the same limit ("Demand that minutes of lost steps come back in two"). In the same commit, two new unit tests that had never passed are mended. One took a recent step for one without a commit. The other demanded two steps in 20 s from a replay whose share gives one in 25 s, and now demands one in 28 s. Review: pending.
