@@ -680,32 +680,23 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P322 lets a token save a further second for searches for systems (539ca5ae). **The promise was relaxed,** in the commit of the product's change. It is justified, since one search's debt froze the page. The lasting share is the same, a new test holds it, and the limits of `test_token_limits.py` are unchanged.
 - P146, P278, P280, P284 and P285 follow the tracked systems, in the commit of the product's change. **They promise less,** which the new method justifies: a system without a label must be a peak of density in the step `since`, and in a large run needs more than 100 particles. `bench/catalogue_accuracy.py` now gives both sides the labels, so it is no longer an independent check of finding.
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
-- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. Review: pending.
-- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. Review: pending.
-- The unit tests of waypoints, notice and making way went with them ("Test leases in place of waypoints, notice and making way"). Review: pending.
+- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. **As strict.**
+- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
+- The unit tests of waypoints, notice and making way went with them ("Test leases in place of waypoints, notice and making way"). **Justified, though looser.** The four removed tests belong to deleted mechanisms. The larger disks in three unit tests are a real cost of the design, which [its entry](claims-and-leases.md#what-it-costs) states. No storm checks that an evicted step can be rebuilt, so only staged situations do.
   - Removed: `AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom`, `EveryShownStepLiesSecondsFromAStoredOne`, `TheyGiveWayWhileAServerIsAwayOrTheDisksAreFull` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
   - Two tests demanded that promised steps stay on tight disks until their notice ends. They now demand that those steps stay leased, and that the disks are relieved at once.
   - The tests of owed steps look for the restoring replay. That needs 1.6 steps of room in place of 1.25, so one test has disks of five steps in place of four, and two have disks that are 68% full in place of 72%. A reader's replay must end as soon as a run waits, and not after 5 s.
   - The simulator's referee demanded that a promised step stays stored. It now accepts a lease if the disks were short of room at any time since the promise. It also checks the four invariants.
   - Five system tests forge or read pins under their new name, `LEASE`.
-- The system tests of owed steps became those of evicted ones ("Test evicted steps on real pools"). Review: pending.
+- The system tests of owed steps became those of evicted ones ("Test evicted steps on real pools"). **Justified only by narrower promises.** P33, P61 and P71 now let full disks evict a reader's step, and P247 lets `resume` be refused, as the changelog says. So the late answers for shown steps are no longer a breach, but they are not mended, and one measured wait rose from 10 to 25 s. In return P72 is now demanded. 1a72bfd4 restored a check that had been dropped without a word.
   - **The promise is narrower** in one: beside an oversized run after losses, a shown step had to come back while the run made way. Now the run must go on, the step may get only a 200 or a 503, and it must come back with its digest once the disks are larger. That test also has both pools of `test_no_room_to_recompute.py`, which is removed.
   - `test_owed_steps_come_late.py` accepted any outcome. Its pool must now give the step with its digest in the end, and the run must never wait.
   - After two of five or three of six servers are lost, the largest run's shown step must come back with its digest. Before, only one refusal was forbidden. After two of five, the run must not wait for room during the read, where it only must not make way. The recheck of 002f2ee5 is strict again too.
   - `test_late_release_without_a_number.py` demanded what P331 forbids, and is removed. The test of a release that may be late now also demands that the step is still stored after 50 s. It then has full disks evict the step, where it waited for that.
   - The test of `resume` is no longer an expected failure, and also tries a plain `resume`, a lower last step, and a `resume` just after a `stop`.
-- Expected failures that show only sometimes got versions that always do ("Show expected failures in virtual time too"). They are those of 87e69c3a, but the real pools stay beside them, and so do the flood's rate, the tests of gaps and the test of 4,000 runs. Review: pending.
+- Expected failures that show only sometimes got versions that always do ("Show expected failures in virtual time too"). They are those of 87e69c3a, but the real pools stay beside them, and so do the flood's rate, the tests of gaps and the test of 4,000 runs. **Stricter.**
   - The tests of `leave --dir` and of an expired invitation must now fail in every run. The second pauses the honest servers for that.
   - The campaign with seed 213 left the expected failures, and must pass. That with seed 306 excuses only a wait for lost steps, where it excused any failure, even a wrong digest. Both still run only on request.
-- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. One of two small satellites that overlap is still named. Review: pending
-- The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. Review: pending
-- The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. Review: pending
-- `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. Review: pending
-- The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). Review: pending
-- The new situation `takeovers` first demanded that no follower's fault ends the epoch. It now allows one epoch each time that the leader [leaves a finished step to one](takes.md#wrong-guesses), which the gap in `hang_12_s_into_a_large_run` made necessary ("Allow the epoch that adopts a finished step"). **It demands less,** and every other epoch still fails it. Review: pending
-- `overtaken-append` and half of the rounds of `power-cut-after-a-promise` need a new epoch under the same leader, and got it by killing a follower ("Have a follower give up where two situations need an epoch"). That follower's disk now fails instead, and it restarts afterwards. The checks are the same. Review: pending
-- Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. **As strict.**
-- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
 - The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. **As strict.** The old trigger no longer opens an epoch, and the bystander now suffers two faults in place of one.
 - The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. **As strict.** A take uses up a fault's excuse as an epoch does. The tests that demand an unchanged epoch beside a replay or a side run would not notice a false take.
 - `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. **Justified,** since the forged log was one that no leader can write. The situations gain a fault and lose no check.
@@ -718,7 +709,7 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P319 lets a server without a leader answer about a step, if a majority says that it has missed nothing (ad1379b7). **Justified.** Answers must be as current as before, and the new situation `no-leader`, with its planted bug, demands a 503 from a server that is cut off. It shares its commit with the product's code.
 - The first figures of the new test of counts were replaced before any full run of the tests had used them (d052a2e8). **Accepted,** since three fell and no released limit moved. But the pool's bytes rose from 27.67 to 35.04, and the commit does not say why.
 - After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
-- `test_a_replayed_step_is_that_of_evolve_from_both_directions` names the pin that it releases ("Name the pin whose step must go"). After a release without a number the step now stays on purpose, so the test waited in vain. Its wait and all else are the same. Review: pending.
+- `test_a_replayed_step_is_that_of_evolve_from_both_directions` names the pin that it releases ("Name the pin whose step must go"). After a release without a number the step now stays on purpose, so the test waited in vain. Its wait and all else are the same. **As strict,** since P331 now keeps the step after a release without a number, and `test_late_releases.py` covers that.
 - A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
-- The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. Review: pending
-- The expected failure about the lost steps of five minutes no longer showed in any of its eight seeds, and is now an ordinary situation with the same limit ("Demand that minutes of lost steps come back in two"). In the same commit, two new unit tests that had never passed are mended. One took a recent step for one without a commit. The other demanded two steps in 20 s from a replay whose share gives one in 25 s, and now demands one in 28 s. Review: pending.
+- The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. **Stricter.**
+- The expected failure about the lost steps of five minutes no longer showed in any of its eight seeds, and is now an ordinary situation with the same limit ("Demand that minutes of lost steps come back in two"). In the same commit, two new unit tests that had never passed are mended. One took a recent step for one without a commit. The other demanded two steps in 20 s from a replay whose share gives one in 25 s, and now demands one in 28 s. **Stricter** for the situation. The spoiled step's test is a released one in new terms, and only its fixture changed. The limit of the new unit test was **loosened to fit,** which is accepted since no promise names it and that replay must still run and advance.

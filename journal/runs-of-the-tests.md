@@ -82,7 +82,8 @@ df3b5508 passed one run and failed the next, and a later commit failed too. The 
 - Each pool drew one of 65,024 blocks of loopback addresses. Several hundred pools that each meet a dozen others should collide in about one run of ten, though we have not seen it. A block is now locked.
 - The test of a token over its share twice met a closed connection. **We wrongly guessed that the server cuts new connections to make room.** The test ran 1,000 Python threads. With four copies on four cores, the bystander stood still for 5.7 s between connecting and sending, and once took 42 s for an answer, while the server closes a silent connection after 10 s. With one thread for each flood, the same four copies took 18 to 20 s in place of over 85, and no request of the bystander took over 0.05 s.
 
-At 4a0c89bb, only `simulator_hang_8_s_into_a_large_run` failed. [A witness that worked ahead](bug-gaps-pass-their-bound.md) had prolonged the wait.
+At 4a0c89bb, only `simulator_hang_8_s_into_a_large_run` failed. [A witness that worked ahead](bug-gaps-pass-their-bound.md) had prolonged the wait. f915cca5 passed.
+At 307e7068, five unit tests failed, and we ended the run unfinished. One guard had been dropped with the change for takes, and four tests of replays had not been run after the change for leases.
 
 ## The sanitizers
 
