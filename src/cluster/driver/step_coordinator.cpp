@@ -277,9 +277,9 @@ void StepCoordinator::add_groups(const Plan& plan, pb::StepPlan& step_plan) cons
 void StepCoordinator::take(pb::Report report) {
   if (abandoned_ || report.take() != take_) return;
   const Step step{report.step()};
-  if (awaits_fills_ && step == stored() && report.has_stored()) {
-    awaits_fills_ = false;
-    as_stored_ = plans_.at(step).plan;
+  // The word of a take's new holders. The next step has another tree, so its report may have overtaken this one.
+  if (take_ > 0 && step < checked_ && report.has_stored()) {
+    if (std::exchange(awaits_fills_, false)) as_stored_ = plans_.at(stored()).plan;
     return;
   }
   if (latest_.wants_preview && step == planned_ && report.has_loads()) {
@@ -335,6 +335,7 @@ void StepCoordinator::check_stored() {
     stored.may_wait =
         is_one_of_many(run()) && wants_steps(active_run(parts_.replicator.config()), parts_.metadata.history());
     checked_ = step + 1;
+    awaits_fills_ = false;
     last_progress_ = parts_.context.now();
     parts_.replicator.record(std::move(stored));
   }
