@@ -28,6 +28,7 @@ The release of a departing server by way of later plans is deleted, and so is th
 - **That every verdict against one server can be a take.** When a quarter of the pool lost its links to another quarter, each take dropped one server and forgot the evidence against the rest. The gap was two steps and 5.6 s, where 5 s are promised. Failing links now end the epoch, as before.
 - **That heirs seldom hold a later step than the stored one.** Most servers finish early, and have sent their records while the pool waits for the last. A take then repeated a step that a new epoch adopts, and a gap grew from 4.4 to 5.2 s.
   So an owner's failure still ends the epoch if a step is finished but not stored. A guest's exit does not.
+- **That the new holders' report of the stored step comes before that of the next step.** The two have different trees. One seed of 2,000 ended an epoch with an error for it.
 - **That takes need not mend a run at rest.** A paused active run beside side runs is common, and every fault then still ended the epoch.
 - **That the model would catch a take which keeps the excuses of slow disks.** It does not, since the rule about old disks covers for it. The simulator's referee counts the synced journals instead.
 
@@ -65,5 +66,5 @@ With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take
 3. **The steps after a fault.** They took 1.5 to 2.2 s where calm ones take 1.1 s, with takes or without, while slices were copied and the stretches of the curve grew from 24 to over 50.
 4. **More uses.** Stragglers, servers that give up, and delays still end the epoch. So does any change of servers in a pool without an active run, and a return while that run is paused.
 5. **The thresholds** that the study would delete are all still there.
-6. The simulator has five new planted bugs, which fit the source but have not been run: `two-takes-counted`, `commit-before-the-new-copy`, `void-work-accepted`, `no-term-fence` and `a-tenth-may-be-absent`.
+6. Of five new planted bugs, the simulator catches four within ten seeds. It does not catch `no-term-fence`, so it needs a situation in which a rejoined server meets packets of its former term. Only a unit test of the channel covers that.
 7. A channel keeps a small entry for each guest that its epoch has ever had.
