@@ -83,7 +83,7 @@ df3b5508 passed one run and failed the next, and a later commit failed too. The 
 - The test of a token over its share twice met a closed connection. **We wrongly guessed that the server cuts new connections to make room.** The test ran 1,000 Python threads. With four copies on four cores, the bystander stood still for 5.7 s between connecting and sending, and once took 42 s for an answer, while the server closes a silent connection after 10 s. With one thread for each flood, the same four copies took 18 to 20 s in place of over 85, and no request of the bystander took over 0.05 s.
 
 At 4a0c89bb, only `simulator_hang_8_s_into_a_large_run` failed. [A witness that worked ahead](bug-gaps-pass-their-bound.md) had prolonged the wait. f915cca5 passed.
-We ended the run at 307e7068 unfinished. It had [takes and leases](takes-and-leases-held-back.md), and five unit tests and a system test had failed.
+We ended the run at 307e7068 unfinished. It had [takes and leases](takes-and-leases-held-back.md), and five unit tests and two system tests had failed. One of those two was an expected failure that no longer showed.
 
 ## The sanitizers
 

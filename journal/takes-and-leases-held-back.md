@@ -15,7 +15,7 @@ They first met all the tests together at 307e7068, and failed these.
 |---|---|---|
 | Takes | The unit test of a released server that is still in a tree | Mended |
 | Takes | Seed 1922: a late report of fills ended the epoch | Mended |
-| Probably takes | `test_a_huge_revision_does_not_...` | Open |
+| Probably takes | `test_a_huge_revision_does_not_hide_the_leaders_own`: `resume` finds the server out of touch with the pool | Open |
 | Leases | Four unit tests of replays | Mended |
 | Leases | The run waits for room while a step stays for a reader, in the seeds 546, 690, 718, 1035, 1050, 1238 and 1718, and in three seeds with files or small disks | Open |
 | Leases | Seed 1947: a step is let go 1.2 s before its promised time | Open |
