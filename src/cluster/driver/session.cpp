@@ -291,7 +291,7 @@ void Session::take_append(ServerId from, pb::Append append) {
   owes_acknowledgement_ = !is_excused;
   parts_.metadata.save(lifetime_.guard([this, number = acked.acked().number()] {
     handlers_.accepted();
-    synced_ = std::max(synced_, number);
+    synced_ = number;
     acknowledge_once_synced();
   }));
   if (!is_excused) return;
