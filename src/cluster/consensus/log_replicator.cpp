@@ -100,6 +100,7 @@ void LogReplicator::enrol_participants(const std::set<ServerId>& tree) {
   std::vector<ServerId> due;
   std::vector<const pb::NodeStatus*> newcomers;
   for (const ServerId id : tree) {
+    if (!participants_.contains(id)) continue;  // Only a participant can describe itself.
     const bool is_new = !find_member(draft_, id);
     // A member that is no witness yet counts against rule 5. With several, the leader's crash would stop the pool.
     if (is_new && !participants_.at(id).server().is_guest() && !committed_plan_->parents.contains(id)) {
