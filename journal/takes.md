@@ -29,6 +29,7 @@ The release of a departing server by way of later plans is deleted, and so is th
 - **That heirs seldom hold a later step than the stored one.** Most servers finish early, and have sent their records while the pool waits for the last. A take then repeated a step that a new epoch adopts, and a gap grew from 4.4 to 5.2 s.
   So an owner's failure still ends the epoch if a step is finished but not stored. A guest's exit does not.
 - **That the new holders' report of the stored step comes before that of the next step.** The two have different trees. One seed of 2,000 ended an epoch with an error for it.
+- **That the numbers of appends only rise.** A session kept the highest that it had synced, so after a forged one it never acknowledged another. `test_forged_configuration.py` found that.
 - **That takes need not mend a run at rest.** A paused active run beside side runs is common, and every fault then still ended the epoch.
 - **That the model would catch a take which keeps the excuses of slow disks.** It does not, since the rule about old disks covers for it. The simulator's referee counts the synced journals instead.
 
