@@ -117,3 +117,19 @@ Six days in a row take an hour and a half. So we meant three pools of 80 machine
 
 A worker's crash has stopped 80 machines for 11 s. [Mending it inside the epoch](takes-and-leases-held-back.md) has been tried only in the simulator and on small pools, which have no relays.
 **On the same 80 machines, what does a worker's fault now cost beside a412eb5d, and have this release's fixes cost any steps?** One pair of days answers that roughly, and gives the baseline for the work on speed.
+
+**The newer code made 17% fewer steps, and answered more queries.** 44788485 has takes and leases, and the queries of this tree. It played second. Both days had the seed 80201 and lasted only 240 s, and neither digests nor answers were checked.
+The reports are in `bench/records/working-day`.
+
+| | a412eb5d | 44788485 |
+|---|---|---|
+| Steps an hour | **945** | 780 |
+| The bare step | 0.97 s | 0.99 s |
+| The slowest server beyond the mean one, in ideal steps | 1.07 | 1.64 |
+| The gaps at the two kills | 12.4 and 12.9 s | 12.0 and 8.9 s |
+| Epochs that those kills ended | 2 | 0 |
+| Queries never answered | 22 of 4,276 | 0 of 4,517 |
+| Small and wide queries, 99th percentile | 2.8 and 8.9 s | 1.9 and 3.1 s |
+| Large cutouts, median | 12.4 s | 7.0 s |
+
+Nearly all of the loss is the slowest server's, in calm steps. Our guess is that [long queries no longer starve](queries-that-starved.md), and so take more of a late server's core. Nothing has tested that, and one pair cannot rule out the machines.
