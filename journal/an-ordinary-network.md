@@ -76,3 +76,9 @@ By the chains above, cells, migrants and slices in transit cost the day 0.7 s of
 - Probes and queries stay on the main link, so they no longer wait behind records. All further connections share one `SendWindow`, so that a slow uplink's queue stays short.
 - **Small packets cannot keep a window open.** Linux also halves a window that is in use but not filled, once in each retransmission timeout.
 - A server that asks for BBR would get it on the test machines, so the day must then forbid that, or it no longer plays an ordinary network.
+
+## One short pair without takes and leases
+
+d5bd3d55 and then a412eb5d played a local day of only 55 s (24 servers, a million particles each, `--wander`, seed 80211, `--warm-up-steps 10`). Neither digests nor answers were checked.
+They made 1,309 and 1,178 steps an hour, with bare steps of 0.76 and 0.81 s and longest gaps of 4.4 and 8.5 s. That is 20 steps against 18, so it shows neither a gain nor [the loss on 80 machines](days-on-80-machines.md).
+An earlier run of a412eb5d was ended by our own time limit while it waited for its last queries, and gave no figure.

@@ -10,4 +10,4 @@ It showed in 2 of 6 rounds with a94e656b and with release 0.7, and in none of 12
 
 **What was tried.** No fix yet. Compare the header `Driftwell-Run-Id`.
 
-**The test.** There is none yet. `bench/woken_server.py ROUNDS [no-pause]` shows it.
+**The test.** `tests/known_issues/test_woken_server.py` showed it in three runs of three at d5bd3d55. It depends on timing, and has no version in virtual time yet.
