@@ -83,13 +83,31 @@ void read_units(const hdf5::Handle& file, SnapshotHeader& header) {
   units.velocity_cm_s = velocity.value_or(time ? units.length_cm / *time : units.velocity_cm_s);
 }
 
+// SWIFT gives a length for each axis.
+bool is_cube(const hdf5::Handle& file) try {
+  const auto sides = hdf5::read_attribute<double>(hdf5::open_child(file, "Header"), "BoxSize");
+  return std::ranges::adjacent_find(sides, std::not_equal_to()) == sides.end();
+} catch (const DataError&) {
+  return true;
+}
+
 // The switch has GADGET's name, or else SWIFT's and PKDGRAV's.
 Cosmology read_cosmology(const hdf5::Handle& file) {
   const std::optional<double> comoving = read_hint(file, {"ComovingIntegrationOn", "Cosmological run"});
   return {.is_comoving = comoving ? std::optional(*comoving != 0) : std::nullopt,
           .redshift = read_hint(file, {"Redshift"}),
           .scale_factor = read_hint(file, {"Scale-factor", "ExpansionFactor", "ScaleFactor"}),
-          .omega_matter = read_hint(file, {"Omega0", "Omega_Matter", "Omega_m"}).value_or(0)};
+          .omega_matter = read_hint(file, {"Omega0", "Omega_Matter", "Omega_m"}).value_or(0),
+          .h = read_hint(file, {"HubbleParam", "h"}).value_or(0),
+          .omega_lambda = read_hint(file, {"OmegaLambda", "Omega_Lambda", "Omega_lambda"}),
+          .omega_radiation = read_hint(file, {"OmegaRadiation", "Omega_Radiation", "Omega_r"}),
+          .w0 = read_hint(file, {"w_0"}),
+          .wa = read_hint(file, {"w_a"}),
+          .is_cube = is_cube(file),
+          .has_swifts_units = read_hint(file, {"Unit length in cgs (U_L)"}).has_value(),
+          .has_gadgets_header = read_hint(file, {"Omega0"}) && read_hint(file, {"HubbleParam"}),
+          .is_from_monofonic = hdf5::has_child(file, "ICs_parameters") &&
+                               hdf5::has_attribute(hdf5::open_child(file, "ICs_parameters"), "LPT Order")};
 }
 
 class GadgetHdf5 : public SnapshotFile {
@@ -133,6 +151,7 @@ class GadgetHdf5 : public SnapshotFile {
     header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
     header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
+    header_.box = read_box_record(file_);
     // Other writers may leave anything in the high words.
     if (header_.provenance && header_.totals) header_.totals = with_high_words(*header_.totals, header);
     header_.doubt = read_doubt(file_);
