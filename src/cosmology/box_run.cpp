@@ -222,7 +222,7 @@ void BoxRun::count_softening(double a, double potential) {
   earlier.physics.softening = physics.softening_at(counted_at);
   if (earlier.physics.softening != physics.softening_at(a)) {
     if (std::max(a / counted_at, counted_at / a) < kSofteningCountedEvery) return;
-    field_ = gravity_.compute(earlier, particles_);
+    field_ = compute_forces(earlier, a);
     state_.balance.spent += potential_energy(particles_, field_.forces, earlier) - potential;
   }
   counted_at = a;

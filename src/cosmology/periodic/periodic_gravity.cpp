@@ -6,39 +6,30 @@
 #include <optional>
 
 #include "cosmology/periodic/leaf_series.h"
+#include "cosmology/periodic/plan.h"
 #include "gravity/simd.h"
 #include "gravity/threads.h"
 
 namespace driftwell {
 namespace {
 
-using namespace periodic;
 using fmm::Cell;
+using periodic::BlockTrees;
 
-double knob(const char* name, double otherwise) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::strtod(text, nullptr) : otherwise;
-}
+// The sample takes one leaf for so many particles, within these bounds.
+constexpr size_t kParticlesForSampledLeaf = 8192, kFewestSampledLeaves = 24, kMostSampledLeaves = 256;
+// The accuracy allows a median error of 1, and 5 at the 99th percentile. A sample must keep a margin below both.
+constexpr double kMedianInSample = 0.8, kPercentileInSample = 3;
+constexpr double kLeastQuartile = 0.25;  // Over the median. Symmetry can make a quarter of all forces vanish.
+// Once haloes hold most particles, the quartile overrates the voids. Their displacement is below this share of the box.
+constexpr double kMostInVoids = 0.08;
+constexpr double kLeastStrength = 1e-7;  // No accuracy can be met below this.
 
-constexpr size_t kLeastParticlesInBlock = 24;
-constexpr size_t kSampledLeaves = 64;
+// Some particles' forces, computed far more finely than the rest will be.
+using Sample = std::vector<std::pair<uint32_t, Force>>;
 
-int choose_level(const PeriodicSettings& settings, size_t count) {
-  const double box = std::ldexp(settings.physics.grid.position_unit, settings.bits);
-  const double spline = fmm::kSplineReach * std::ranges::max(settings.physics.softening) / box;
-  static_assert(kWidestSplineInBox == 1.0 * kWindowReach / (1 << kCoarsestLevel));
-  DW_CHECK(spline <= kWidestSplineInBox);
-  int level = kCoarsestLevel;
-  while (level < kFinestLevel && blocks_at(level + 1) * kLeastParticlesInBlock <= count &&
-         spline <= std::ldexp(kWindowReach, -level - 1) &&
-         std::ldexp(1.0, -level) > knob("B_SIDE", 8) * settings.displacement) {
-    ++level;
-  }
-  return static_cast<int>(knob("B_LEVEL", level));
-}
-
-const Cell& leaf_with(const Cell& root, size_t rank) {
-  const Cell* cell = &root;
+const Cell& leaf_with(const Cell& bucket, size_t rank) {
+  const Cell* cell = &bucket;
   while (!cell->is_leaf) {
     const bool is_second = rank >= cell->children[0].count;
     if (is_second) rank -= cell->children[0].count;
@@ -47,85 +38,106 @@ const Cell& leaf_with(const Cell& root, size_t rank) {
   return *cell;
 }
 
+double distance(const Force& a, const Force& b) {
+  double square = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double apart = static_cast<double>(a.acceleration[axis]) - b.acceleration[axis];
+    square += apart * apart;
+  }
+  return std::sqrt(square);
+}
+
+double percentile(std::vector<double>& values, size_t percent) {
+  const auto place = values.begin() + static_cast<ptrdiff_t>(values.size() * percent / 100);
+  std::ranges::nth_element(values, place);
+  return *place;
+}
+
 }  // namespace
 
 struct PeriodicGravity::Memory {
   fmm::Workspace workspace;
-  std::optional<FarField> far_field;
+  // By order. A strength that is near a threshold needs two orders in turn.
+  std::array<std::optional<periodic::FarField>, periodic::kMaxOrder + 1> far_fields;
   std::vector<Force> forces;
 };
 
 class PeriodicGravity::Pass {
  public:
   Pass(const PeriodicSettings& settings, const Particles& particles, Memory& memory)
-      : settings_(settings),
+      : accuracy_(settings.physics.accuracy),
         count_(particles.size()),
         memory_(memory),
         rules_(settings.physics),
-        trees_(rules_, particles, settings.bits, choose_level(settings, count_), memory.workspace) {
+        trees_(rules_, particles, settings.bits, periodic::choose_level(settings, count_), memory.workspace) {
     double mass = 0;
     for (const size_t block : trees_.occupied()) mass += trees_.root_of(block).mass;
     DW_CHECK(mass > 0);
-    const double side = trees_.side();
-    unit_field_ = 4 * std::numbers::pi * mass / static_cast<double>(blocks_at(trees_.level())) / (side * side);
     box_.mass = static_cast<float>(mass);
     box_.radius = std::ldexp(2 * fmm::kGridStep, settings.bits);
+    rules_ = rules_.for_tree(box_, count_);
+    const double side = trees_.side(), blocks = static_cast<double>(periodic::blocks_at(trees_.level()));
+    const double guess = std::max(std::ldexp(settings.displacement, trees_.level()), kLeastStrength);
+    scale_ = {.strength = guess,
+              .lower_quartile = std::min(guess / 2, std::ldexp(kMostInVoids, trees_.level())),
+              .unit = 4 * std::numbers::pi * mass / (blocks * side * side),
+              .particles_in_block = static_cast<double>(count_) / blocks};
     memory.forces.resize(count_);
+    measure_strength();
   }
 
-  double measure_strength() {
-    double strength = std::ldexp(settings_.displacement, trees_.level());
-    strength = std::max(strength, 1e-5);
-    for (;;) {
-      prepare_for(strength);
-      const double assumed = std::exchange(strength, std::max(sample_strength(), 1e-5));
-      if (strength > assumed / 2) return strength;
-    }
-  }
-
-  double measure_displacement() { return std::ldexp(measure_strength(), -trees_.level()); }
+  double displacement() const { return std::ldexp(scale_.strength, -trees_.level()); }
 
   Result run() {
-    const double strength = measure_strength();
-    prepare_for(strength);
-    tbb::parallel_for(size_t{0}, trees_.occupied().size(), [&](size_t i) {
-      const size_t block = trees_.occupied()[i];
-      walk(job_for(block, trees_.root_of(block)));
-    });
-    tbb::parallel_for(size_t{0}, trees_.buckets().size(), [&](size_t i) {
-      add_high_terms(trees_, *locals_, trees_.buckets()[i].block, *trees_.buckets()[i].root, memory_.forces);
-    });
-    if (knob("B_SAY", 0) > 0)
-      fmt::print("[L{} p{} s{:.4f} prec{} rough{} {:.0f}ns] ", trees_.level(), locals_->order(), strength,
-                 walk_->rules.precise, walk_->rules.has_shortcuts, (std::clock() - began_) * 1e3 / count_);
-    return {memory_.forces, trees_.slots(), 0};
+    Result result{.finest_accuracy = periodic::kRoundingOfWindow / scale_.strength};
+    if (result.finest_accuracy > accuracy_) return result;
+    for (;; take_sample(result.attempts)) {
+      walk_all(periodic::rules_for_attempt(rules_, scale_, result.attempts++));
+      const double reached = accuracy_in_sample();
+      if (reached <= accuracy_) break;
+      if (result.attempts == periodic::kAttempts) return {.finest_accuracy = reached};
+    }
+    result.forces = memory_.forces;
+    result.order = trees_.slots();
+    return result;
   }
 
  private:
-  void prepare_for(double strength) {
-    const double allowed = settings_.physics.accuracy * strength;
-    const int order = static_cast<int>(knob("B_ORDER", 7));
-    if (!locals_ || locals_->order() < order) {
-      if (!memory_.far_field || memory_.far_field->order() != order) memory_.far_field.emplace(order);
-      locals_ = memory_.far_field->solve(moments_of_blocks(trees_, order));
+  // A sample that was planned for a stronger field than it finds may show only its own errors, so it is taken again.
+  void measure_strength() {
+    for (bool is_settled = false; !is_settled;) {
+      solve_far_field();
+      take_sample(0);
+      std::vector<double> sizes;
+      for (const auto& [slot, force] : sample_) sizes.push_back(distance(force, {}));
+      const double found = std::max(percentile(sizes, 50) / scale_.unit, kLeastStrength);
+      const double quartile = std::min(std::max(percentile(sizes, 25) / scale_.unit, found * kLeastQuartile),
+                                       std::ldexp(kMostInVoids, trees_.level()));
+      is_settled = found > scale_.strength / 2 && quartile > scale_.lower_quartile / 2;
+      scale_.strength = found;
+      scale_.lower_quartile = quartile;
     }
-    fmm::Rules rules = rules_.for_tree(box_, count_);
-    rules.most_cancellation = INFINITY;
-    rules.precise = knob("B_PRECISE", rules.precise) > 0;
-    rules.has_shortcuts &= !rules.precise && knob("B_ROUGH", 0) > 0;
-    rules.share_of_pulls = static_cast<float>(-knob("B_DOUBT", 0.1));
-    rules.lower.least_tolerance = static_cast<float>(allowed * unit_field_ * knob("B_LOWER", 0.1));
-    rules.upper.least_tolerance = static_cast<float>(allowed * unit_field_ * knob("B_UPPER", 0.03));
-    walk_.emplace(fmm::Walk{rules, box_, memory_.forces, [](const Cell&) { return true; }});
+    if (solve_far_field()) take_sample(0);
   }
 
-  // The median acceleration in a few leaves, which are drawn evenly from all particles.
-  double sample_strength() {
+  // Returns false if the series that it has are good enough.
+  bool solve_far_field() {
+    const int order = periodic::choose_order(accuracy_, scale_.strength);
+    if (locals_ && locals_->order() >= order) return false;
+    std::optional<periodic::FarField>& far_field = memory_.far_fields[order];
+    if (!far_field) far_field.emplace(order);
+    locals_ = far_field->solve(moments_of_blocks(trees_, order));
+    return true;
+  }
+
+  // The leaves are drawn evenly from all particles. Each walks alone, so it shares no expansion's error.
+  void take_sample(int attempt) {
     const std::span<const BlockTrees::Bucket> buckets = trees_.buckets();
     std::vector<size_t> starts{0};
     for (const BlockTrees::Bucket& bucket : buckets) starts.push_back(starts.back() + bucket.root->count);
     std::vector<std::pair<const Cell*, size_t>> leaves;
-    for (size_t i = 1; i <= kSampledLeaves; ++i) {
+    const size_t draws = std::clamp(count_ / kParticlesForSampledLeaf, kFewestSampledLeaves, kMostSampledLeaves);
+    for (size_t i = 1; i <= draws; ++i) {
       // Multiples of the golden ratio do not fall in step with a lattice.
       const double share = std::fmod(static_cast<double>(i) * std::numbers::phi, 1);
       const auto rank = static_cast<size_t>(share * static_cast<double>(count_));
@@ -133,47 +145,68 @@ class PeriodicGravity::Pass {
       const std::pair leaf(&leaf_with(*buckets[bucket].root, rank - starts[bucket]), buckets[bucket].block);
       if (std::ranges::find(leaves, leaf) == leaves.end()) leaves.push_back(leaf);
     }
+    const fmm::Walk walk =
+        walk_with(periodic::rules_for_sample(periodic::rules_for_attempt(rules_, scale_, attempt), scale_));
     fmm::deal(leaves.size(), [&](size_t i) {
       const auto [leaf, block] = leaves[i];
-      walk(job_for(block, *leaf));
+      finish(walk, job_for(walk, block, *leaf));
       add_high_terms(trees_, *locals_, block, *leaf, memory_.forces);
     });
-    std::vector<double> sizes;
+    sample_.clear();
     for (const auto& [leaf, block] : leaves) {
-      for (const uint32_t slot : std::span(leaf->leaf->slot).first(leaf->count)) {
-        double square = 0;
-        for (const double part : memory_.forces[slot].acceleration) square += part * part;
-        sizes.push_back(std::sqrt(square));
-      }
+      for (const uint32_t slot : std::span(leaf->leaf->slot).first(leaf->count))
+        sample_.emplace_back(slot, memory_.forces[slot]);
     }
-    const auto median = sizes.begin() + std::ssize(sizes) / 2;
-    std::ranges::nth_element(sizes, median);
-    return *median / unit_field_;
   }
 
-  fmm::Job job_for(size_t block, const Cell& target) const {
+  void walk_all(const fmm::Rules& rules) {
+    const fmm::Walk walk = walk_with(rules);
+    tbb::parallel_for(size_t{0}, trees_.occupied().size(), [&](size_t i) {
+      const size_t block = trees_.occupied()[i];
+      finish(walk, job_for(walk, block, trees_.root_of(block)));
+    });
+    tbb::parallel_for(size_t{0}, trees_.buckets().size(), [&](size_t i) {
+      add_high_terms(trees_, *locals_, trees_.buckets()[i].block, *trees_.buckets()[i].root, memory_.forces);
+    });
+  }
+
+  // The finest that the sample vouches for. An error counts against the particle's acceleration, or the median one.
+  double accuracy_in_sample() const {
+    std::vector<double> errors;
+    for (const auto& [slot, force] : sample_) {
+      const double size = std::max(distance(force, {}), scale_.strength * scale_.unit);
+      errors.push_back(distance(force, memory_.forces[slot]) / size);
+    }
+    return std::max(percentile(errors, 50) / kMedianInSample, percentile(errors, 99) / kPercentileInSample);
+  }
+
+  fmm::Walk walk_with(const fmm::Rules& rules) const {
+    return {rules, box_, memory_.forces, [](const Cell&) { return true; }};
+  }
+
+  fmm::Job job_for(const fmm::Walk& walk, size_t block, const Cell& target) const {
     return {.target = &target,
             .sources = trees_.window_of(block),
             .expansion = low_terms(trees_, *locals_, block, target),
-            .tolerance = walk_->rules.lower.least_tolerance};
+            .tolerance = walk.rules.lower.least_tolerance};
   }
 
-  void walk(const fmm::Job& job) const {
-    const fmm::JobResult result = run_job(*walk_, job, memory_.workspace.threads.local().walk);
+  void finish(const fmm::Walk& walk, const fmm::Job& job) const {
+    const fmm::JobResult result = run_job(walk, job, memory_.workspace.threads.local().walk);
     DW_CHECK(result.stalled.empty() && result.unsettled.empty());
-    if (!result.spawned.empty()) tbb::parallel_for_each(result.spawned, [&](const fmm::Job& part) { walk(part); });
+    if (result.spawned.empty()) return;
+    tbb::parallel_for_each(result.spawned, [&](const fmm::Job& part) { finish(walk, part); });
   }
 
-  std::clock_t began_ = std::clock();
-  const PeriodicSettings& settings_;
+  double accuracy_;
   size_t count_;
   Memory& memory_;
   fmm::Rules rules_;
   BlockTrees trees_;
-  Cell box_;           // It stands for the root of the whole tree, which no walk visits.
-  double unit_field_;  // 4 pi times the mean density times a block's side.
-  std::optional<BlockSeries> locals_;
-  std::optional<fmm::Walk> walk_;
+  Cell box_;  // It stands for the root of the whole tree, which no walk visits.
+  periodic::FieldScale scale_{};
+  std::optional<periodic::BlockSeries> locals_;
+  Sample sample_;
 };
 
 PeriodicGravity::PeriodicGravity() : memory_(std::make_unique<Memory>()) { limit_simd_from_environment(); }
@@ -185,7 +218,7 @@ PeriodicGravity::Result PeriodicGravity::compute(const PeriodicSettings& setting
 }
 
 double PeriodicGravity::measure_displacement(const PeriodicSettings& settings, const Particles& particles) {
-  return Pass(settings, particles, *memory_).measure_displacement();
+  return Pass(settings, particles, *memory_).displacement();
 }
 
 }  // namespace driftwell

@@ -27,9 +27,9 @@ class PeriodicGravity {
   struct Result {
     std::span<const Force> forces;    // In the order of the particles, and the units of `force_units`.
     std::span<const uint32_t> order;  // The particles' indices, with neighbours near each other.
-    // Where pulls cancel, floats allow no finer accuracy than this. If the settings ask for one, the forces may miss
-    // it.
-    double finest_accuracy;
+    // Where pulls cancel, floats allow no finer accuracy than this. If the settings ask for one, there are no forces.
+    double finest_accuracy = 0;
+    int attempts = 0;  // The walk is repeated more finely until a sample of the forces meets the accuracy.
   };
 
   PeriodicGravity();

@@ -1,0 +1,97 @@
+#include "cosmology/periodic/plan.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "cosmology/periodic/blocks.h"
+#include "cosmology/periodic/series.h"
+
+namespace driftwell::periodic {
+namespace {
+
+// Smaller blocks make the walk cheaper and the far field dearer. They gain nothing once the field is this strong,
+constexpr double kAmpleStrength = 0.1;
+// unless they hold so many particles that the far field costs less than the images do.
+constexpr size_t kAmpleParticlesInBlock = 16384;
+constexpr size_t kFewestParticlesInBlock = 24;
+
+// The far field's median error at the fourth order, in the units of the strength: a part from the uniform lattice, and
+// one that grows with the contrast. Each further order divides both by the third number.
+constexpr int kLowestOrder = 4;
+constexpr double kErrorOfLattice = 2.3e-5, kErrorOverStrength = 2.1e-4, kGainOfOrder = 3.3;
+constexpr double kShareOfFarField = 0.2;  // Of the accuracy.
+
+// The fast pair kernel's median error on a lattice, in the same units.
+constexpr double kErrorOfFastPairs = 5.7e-6;
+constexpr double kShareOfFastPairs = 0.45;
+// The errors of the rough kernels add up until the particles have moved this many of their mean spacings.
+constexpr double kSpacingsForRoughPairs = 2;
+
+// What one interaction may err by, over the accuracy times the lower quartile of the accelerations. Errors above the
+// buckets are shared by many particles, and cost little to avoid.
+constexpr double kTolerance = 0.25, kUpperShare = 0.125;
+constexpr double kWeakStrength = 0.06;
+constexpr float kStepBetweenAttempts = 4;
+constexpr float kFinerInSample = 4;
+
+void scale_tolerances(fmm::Rules& rules, float factor) {
+  for (fmm::Criteria* criteria : {&rules.upper, &rules.lower}) {
+    criteria->tolerance *= factor;
+    criteria->least_tolerance *= factor;
+  }
+}
+
+}  // namespace
+
+int choose_level(const PeriodicSettings& settings, size_t count) {
+  const double side = std::ldexp(settings.physics.grid.position_unit, settings.bits);
+  const double spline = fmm::kSplineReach * std::ranges::max(settings.physics.softening);
+  static_assert(kWidestSplineInBox == 1.0 * kWindowReach / (1 << kCoarsestLevel));
+  DW_CHECK(spline <= kWidestSplineInBox * side);
+  const auto may_have = [&](int level) {  // The far field is Newton's, so the spline must end within the window.
+    return level <= kFinestLevel && blocks_at(level) * kFewestParticlesInBlock <= count &&
+           spline <= std::ldexp(kWindowReach * side, -level);
+  };
+  const auto gains_from_more = [&](int level) {
+    return std::ldexp(settings.displacement, level) < kAmpleStrength ||
+           blocks_at(level) * kAmpleParticlesInBlock < count;
+  };
+  int level = kCoarsestLevel;
+  while (may_have(level + 1) && gains_from_more(level)) ++level;
+  return level;
+}
+
+int choose_order(double accuracy, double strength) {
+  int order = kLowestOrder;
+  double error = kErrorOfLattice / strength + kErrorOverStrength;
+  for (; order < kMaxOrder && error > kShareOfFarField * accuracy; ++order) error /= kGainOfOrder;
+  return order;
+}
+
+fmm::Rules rules_for_attempt(fmm::Rules rules, const FieldScale& scale, int attempt) {
+  rules.most_cancellation = INFINITY;  // The sample takes the place of the second walks.
+  rules.precise |= attempt >= 2 || kErrorOfFastPairs > kShareOfFastPairs * rules.accuracy * scale.strength;
+  const double spacings = scale.strength / kSpacingsForRoughPairs;
+  rules.has_shortcuts &=
+      attempt == 0 && !rules.precise && spacings * spacings * spacings * scale.particles_in_block > 1;
+
+  // A weak field takes more interactions, whose errors add up. A lane's own rough estimate of it is then too high.
+  const double weakness = std::min(1.0, scale.strength / kWeakStrength);
+  scale_tolerances(rules, static_cast<float>(weakness));
+  // The isolated rules' tolerance, over the accuracy, shrinks likewise with a finer accuracy.
+  const double fineness = std::min(1.0, std::sqrt(rules.accuracy / 1e-3));
+  const double least = kTolerance * std::sqrt(weakness) * fineness * rules.accuracy * scale.lower_quartile * scale.unit;
+  rules.lower.least_tolerance = static_cast<float>(least);
+  rules.upper.least_tolerance = static_cast<float>(least * kUpperShare);
+  for (int i = 0; i < attempt; ++i) scale_tolerances(rules, 1 / kStepBetweenAttempts);
+  return rules;
+}
+
+fmm::Rules rules_for_sample(fmm::Rules rules, const FieldScale& scale) {
+  rules.precise |= kErrorOfFastPairs * kFinerInSample > kShareOfFastPairs * rules.accuracy * scale.strength;
+  rules.has_shortcuts = false;
+  scale_tolerances(rules, 1 / kFinerInSample);
+  return rules;
+}
+
+}  // namespace driftwell::periodic

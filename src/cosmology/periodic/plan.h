@@ -1,0 +1,34 @@
+// How finely each part of a periodic force calculation works. journal/cosmological-boxes.md has the measurements.
+//
+// All of it follows from the *strength* of the field: the median acceleration, over 4 pi G times the mean density times
+// a block's side. The pulls within a window are of the order of 1 in those units, so they cancel to that strength.
+#pragma once
+
+#include "cosmology/periodic/periodic_gravity.h"
+#include "gravity/rules.h"
+
+namespace driftwell::periodic {
+
+// The rounding of floats leaves a median error of a third of this, in those units.
+constexpr double kRoundingOfWindow = 6e-8;
+
+int choose_level(const PeriodicSettings& settings, size_t count);
+
+// Of the far field's series.
+int choose_order(double accuracy, double strength);
+
+struct FieldScale {
+  double strength;
+  double lower_quartile;      // Of the accelerations, in the same units. Voids have far less than the median.
+  double unit;                // The acceleration at a strength of 1, in the tree's units.
+  double particles_in_block;  // On average.
+};
+
+// Each attempt is finer than the one before. The last leaves little but the rounding.
+constexpr int kAttempts = 4;
+// `rules` are those of an isolated tree of that size.
+fmm::Rules rules_for_attempt(fmm::Rules rules, const FieldScale& scale, int attempt);
+// For the sample of leaves that checks an attempt with these rules.
+fmm::Rules rules_for_sample(fmm::Rules rules, const FieldScale& scale);
+
+}  // namespace driftwell::periodic
