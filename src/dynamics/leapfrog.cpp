@@ -11,6 +11,8 @@
 #include "dynamics/motion.h"
 #include "dynamics/replay.h"
 #include "world/chunks.h"
+#include "world/prefetch.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -48,21 +50,59 @@ uint64_t checksum_of(const std::vector<uint32_t>& holes) {
   return checksum({reinterpret_cast<const char*>(holes.data()), holes.size() * sizeof(uint32_t)});
 }
 
-// What a move of some particles has found and left. Both tallies of a block are taken while it is in the cache.
+// Sums these columns over [begin, end), each with an odd weight of its own. If `kIsCold`, it also fetches the next
+// block.
+template <bool kIsCold, class... Values>
+uint64_t plain_sum(size_t begin, size_t end, const std::vector<Values>&... columns) {
+  return vectorized([&, begin, end] {
+    uint64_t total = 0;
+    const auto add = [&]<class Value>(const std::vector<Value>& column) {
+      using Word = std::conditional_t<sizeof(Value) == 1, uint8_t, uint64_t>;
+      const Value* values = column.data();
+      if (kIsCold) prefetch(column, end, Diagnostics::kBlockParticles);
+      uint64_t sum = 0;
+#pragma omp simd reduction(+ : sum)
+      for (size_t i = begin; i < end; ++i) sum += std::bit_cast<Word>(values[i]);
+      total = 3 * total + sum;
+    };
+    (add(columns), ...);
+    return total;
+  });
+}
+
+template <bool kIsCold>
+uint64_t sum_of_motion(const Particles& particles, size_t begin, size_t end) {
+  const auto &x = particles.position, &v = particles.velocity;
+  return plain_sum<kIsCold>(begin, end, x[0], x[1], x[2], v[0], v[1], v[2]);
+}
+
+uint64_t sum_of_identity(const Particles& particles, size_t begin, size_t end) {
+  return (end - begin) + plain_sum<true>(begin, end, particles.id, particles.type, particles.mass);
+}
+
+PlainSums plain_sums_of(const Particles& particles) {
+  return sum_chunks(particles.size(), [&](Chunk chunk) {
+    return PlainSums{sum_of_identity(particles, chunk.begin, chunk.end),
+                     sum_of_motion<false>(particles, chunk.begin, chunk.end)};
+  });
+}
+
+// What a move of some particles has found and left. Both sums of a block are taken while it is in the cache.
 struct Move {
-  Tally before;
-  Tally after;
+  PlainSums before;
+  PlainSums after;
   std::exception_ptr off_grid;  // A flipped bit can cause it too, so it is thrown only once `before` has proved right.
 
   template <class Action>
   void make(const Particles& particles, size_t begin, size_t end, const Action& action) {
-    before += tally(particles, begin, end);
+    const uint64_t identity = sum_of_identity(particles, begin, end);  // No move changes it.
+    before += {identity, sum_of_motion<true>(particles, begin, end)};
     try {
       if (!off_grid) action();
     } catch (const OffGridError&) {
       off_grid = std::current_exception();
     }
-    after += tally(particles, begin, end);
+    after += {identity, sum_of_motion<false>(particles, begin, end)};
   }
 
   void require_success(bool was_intact) const {
@@ -81,12 +121,14 @@ struct Move {
 // What `finish` learns of some particles.
 struct Summary {
   Move move;
+  Tally tally;
   GridBox box;
   Diagnostics diagnostics;
   Speeds speeds{};
 
   Summary& operator+=(const Summary& other) {
     move += other.move;
+    tally += other.tally;
     box += other.box;
     diagnostics += other.diagnostics;
     for (int axis = 0; axis < 3; ++axis) speeds[axis] = std::max(speeds[axis], other.speeds[axis]);
@@ -104,7 +146,7 @@ void require_finite(const Force& force, uint64_t id) {
 
 SliceStepper::SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks)
     : physics_(physics), particles_(std::move(particles)), oldest_kicks_(std::move(last_kicks)) {
-  sums_ = {tally(particles_), checksum(this->last_kicks())};
+  sums_ = {tally(particles_), checksum(this->last_kicks()), plain_sums_of(particles_)};
   raise_speeds(greatest_speeds_, particles_, 0, particles_.size());
 }
 
@@ -139,7 +181,7 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
     });
     return sum;
   });
-  move.require_success(move.before == sums_.tally);
+  move.require_success(move.before == sums_.plain);
 
   Undo& undo = unfinished_.emplace(Undo{.paths = std::exchange(next_paths_, {}), .sums_before = sums_});
   const std::vector<Cuts::Stray> strays = cuts.strays(particles_, home.value_or(SIZE_MAX));
@@ -152,13 +194,14 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
   undo.departed = gather(particles_, undo.holes);
   remove_particles(particles_, undo.holes);
   undo.stayed = particles_.size();
-  mid_step_sums_ = {.drifted = move.after, .holes = checksum_of(undo.holes)};
+  mid_step_sums_ = {.stayed = move.after, .holes = checksum_of(undo.holes)};
 
   std::map<size_t, Particles> departures;
   for (size_t range = 0; range < bound_for.size(); ++range) {
     if (bound_for[range].empty()) continue;
     departures[range] = gather(undo.departed, bound_for[range]);
     mid_step_sums_.departed[range] = tally(departures[range]);
+    mid_step_sums_.stayed -= plain_sums_of(departures[range]);
   }
   return departures;
 }
@@ -166,7 +209,7 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
 Tally SliceStepper::arrive(Particles arrivals) {
   DW_CHECK(unfinished_);
   const Tally arrived = tally(arrivals);
-  mid_step_sums_.arrived += arrived;
+  mid_step_sums_.arrived += plain_sums_of(arrivals);
   admit_particles(particles_, arrivals);
   raise_speeds(greatest_speeds_, arrivals, 0, arrivals.size());
   return arrived;
@@ -206,17 +249,18 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
         require_on_grid(drift(motion, unfinished_->paths.after_kick, begin, end, Direction::forward), particles_,
                         kTooFar);
       });
+      sum.tally += tally(particles_, begin, end);
       sum.box += bounds(particles_, begin, end);
       raise_speeds(sum.speeds, particles_, begin, end);
     });
     judge_substeps(unfinished_->paths.after_kick);
     return sum;
   });
-  Tally found = summary.move.before, expected = mid_step_sums_.drifted;
-  for (const auto& [range, departed] : mid_step_sums_.departed) found += departed;
-  summary.move.require_success(found == (expected += mid_step_sums_.arrived));
+  PlainSums expected = mid_step_sums_.stayed;
+  summary.move.require_success(summary.move.before == (expected += mid_step_sums_.arrived));
+  mid_step_sums_.kicked = summary.move.after;
   greatest_speeds_ = summary.speeds;
-  return {nullptr, summary.move.after, summary.box, summary.diagnostics};
+  return {nullptr, summary.tally, summary.box, summary.diagnostics};
 }
 
 // The change has been made, with the holes and against the last kicks.
@@ -224,7 +268,7 @@ void SliceStepper::end_step(const Tally& tally, uint64_t sum_of_kicks) {
   if (checksum(last_kicks()) != sums_.last_kicks || checksum_of(unfinished_->holes) != mid_step_sums_.holes)
     throw MemoryError();
   finished_.push_back(*std::exchange(unfinished_, std::nullopt));
-  sums_ = {tally, last_kicks().empty() ? checksum({}) : sum_of_kicks};
+  sums_ = {tally, last_kicks().empty() ? checksum({}) : sum_of_kicks, mid_step_sums_.kicked};
 }
 
 SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record,

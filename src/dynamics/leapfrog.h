@@ -32,6 +32,16 @@ void require_finite(const Force& force, uint64_t id);
 
 using Speeds = std::array<uint64_t, 3>;  // In the units of the velocity grid.
 
+// Sums of the columns of some particles. They show any one changed word, and cost far less than a tally.
+struct PlainSums {
+  uint64_t identity = 0;  // IDs, types and masses.
+  uint64_t motion = 0;    // Positions and velocities.
+
+  PlainSums& operator+=(const PlainSums& other) { return *this = {identity + other.identity, motion + other.motion}; }
+  PlainSums& operator-=(const PlainSums& other) { return *this = {identity - other.identity, motion - other.motion}; }
+  bool operator==(const PlainSums&) const = default;
+};
+
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
 //
 // A step's tally must be what its change gives on another machine. So whatever waits in memory is summed when it is put
@@ -92,13 +102,15 @@ class SliceStepper {
   struct Sums {
     Tally tally;
     uint64_t last_kicks = 0;
+    PlainSums plain;
   };
-  // Of a slice in the middle of a step. The particles that it holds and the departed add up to the drifted and the
+  // Of a slice in the middle of a step. Until the kick, its particles add up to those that stayed and those that
   // arrived.
   struct MidStepSums {
-    Tally drifted;
+    PlainSums stayed;
     std::map<size_t, Tally> departed;  // By their new range.
-    Tally arrived;
+    PlainSums arrived;
+    PlainSums kicked;
     uint64_t holes = 0;
   };
   // All that it takes to undo a step.
