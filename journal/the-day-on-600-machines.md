@@ -44,3 +44,9 @@ A branch from step 200 then computed those 28 steps again without faults, and al
 N and the identity sum were right in all 229 commits. The force error of 300 particles was 3.6e-4 at the median and 1.5e-3 at the 99th percentile, and six answers of different kinds agreed with each other.
 
 Power losses and disk caps came from outside, some seconds off their plan. That probably explains the epochs at 53 and 384 s, which the report counts as having no fault, but we have not proved it.
+
+## The question of release 0.8
+
+No release since 0.6 has run at this size, and no day at this size has been traced.
+**With 1.2 billion particles on 600 machines, when do half, nine tenths and all of the servers finish each phase of a step, what do they do until then, and why are the last ones last?**
+On 80 machines the slowest server cost far less than on 600, so no smaller pool answers that. One day is played before this release's work on speed, and one after it.
