@@ -13,6 +13,7 @@ import threading
 from day import critical_path, network, parts, waits
 from day.logs import ServerLogs
 from day.plan import Plan
+from day.timeline import Timeline
 from researchers import percentile, print_summary
 
 LONGEST_GAPS_SHOWN = 4
@@ -189,7 +190,9 @@ class Report:
                              f"median {gaps[len(gaps) // 2][0]:.3f} s.")
         self._sum_up_ratio(last - first)
         if plan.is_traced:
-            chain = critical_path.read(self._folder).chain(self._result["start"] + plan.seconds)
+            trace = critical_path.read(self._folder)
+            print(Timeline(self._folder, trace, plan, self._result["start"]).describe())
+            chain = trace.chain(self._result["start"] + plan.seconds)
             self._summary.append(critical_path.describe(chain, self._result["start"], last - first))
         return last - first
 
