@@ -1,4 +1,4 @@
-"""Tells when the servers of a traced day finished each phase of a step, what they did until then, and why some were last.
+"""Tells when a traced day's servers finished each phase of a step, what they did until then, and why some were last.
 
 The top of the tree is the only thing for which all servers wait. So a round runs from the median server's receipt of
 one top to that of the next, and holds the forces of one step and the drift and the tree of the following one.
@@ -26,7 +26,8 @@ FAULT_LINGERS_S = 10
 class Usage:
     """One server's counters of usage.py, in seconds."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, has_own_machine: bool) -> None:
+        self._has_own_machine = has_own_machine
         self._times: list[float] = []
         self._samples: list[tuple[int, dict[str, int]]] = []
         counters: dict[str, int] = {}
@@ -54,6 +55,8 @@ class Usage:
         for name, purpose in THREADS.items():
             seconds[purpose] += used[name]
         seconds["queries and background work"] = used["all"] - sum(seconds.values())
+        if not self._has_own_machine:
+            return seconds | {"idle or stopped": max(0, end - start - used["all"])}
         busy = sum(used[f"machine {kind}"] for kind in ("user", "nice", "system", "irq", "softirq"))
         return seconds | {"outside the process": busy - used["all"], "taken by the host": used["machine steal"],
                           "idle, with the disk busy": used["machine iowait"], "idle or stopped": used["machine idle"]}
@@ -109,11 +112,13 @@ class Timeline:
         self._start = start
         self._usage: dict[int, Usage] = {}
         self._index_of: dict[str, int] = {}
+        hosts = {server.address.rpartition(":")[0] for server in plan.machines}
         for path in folder.rglob("server-*.log"):
             index = int(path.stem.split("-")[1])
-            self._usage[index] = Usage(path.with_suffix(".usage"))
+            self._usage[index] = Usage(path.with_suffix(".usage"), has_own_machine=len(hosts) == len(plan.machines))
             self._index_of |= dict.fromkeys(set(OWN_ID.findall(path.read_text(errors="replace"))), index)
-        self.rounds = [each for each in self._whole_rounds(trace) if start <= each.start and each.end <= start + plan.seconds]
+        self.rounds = [each for each in self._whole_rounds(trace)
+                       if start <= each.start and each.end <= start + plan.seconds]
 
     def _whole_rounds(self, trace: Trace) -> Iterator[Round]:
         """Those in which no server began a step again, as all do in a new epoch."""
@@ -126,10 +131,12 @@ class Timeline:
             if job.server in current:
                 current[job.server].jobs.append(job)
         for step, all_turns in sorted(turns.items()):
-            whole = [turn for turn in all_turns if {"kick", "drift", "migrate", "tree"} <= {job.phase for job in turn.jobs}]
+            whole = [turn for turn in all_turns
+                     if {"kick", "drift", "migrate", "tree"} <= {job.phase for job in turn.jobs}]
             is_repeated = any(job.phase == "load" for turn in all_turns for job in turn.jobs)
             if whole and step + 1 in turns and not is_repeated:
-                start, end = (statistics.median(turn.jobs[0].start for turn in turns[each]) for each in (step, step + 1))
+                start, end = (statistics.median(turn.jobs[0].start for turn in turns[each])
+                              for each in (step, step + 1))
                 yield Round(step, start, end, whole)
 
     def _has_fault(self, turn: Turn) -> bool:
@@ -138,7 +145,7 @@ class Timeline:
                    for fault in self._plan.faults)
 
     def _costs(self, turn: Turn, start: float, end: float) -> dict[str, float]:
-        """Divides the time until `end` into the step's CPU time at the server's speed, the rest of its jobs, and waits."""
+        """Divides that time into the step's CPU time at the server's speed, the rest of its jobs, and waits."""
         at_work = sum(time_s for state, time_s in turn.states(start, end).items() if state.startswith("at work"))
         cpu_s = self._usage[turn.index].between(start, end).get("the step", 0) / self._plan.machines[turn.index].speed
         return dict(computing=min(cpu_s, at_work), displaced=max(0, at_work - cpu_s), waiting=end - start - at_work)
@@ -158,14 +165,15 @@ class Timeline:
                       "other threads or the host took its core": excess["displaced"],
                       "waiting for others": excess["waiting"]}
             _, most_s, all_s = each.ends_of(phase)
-            yield "a fault" if self._has_fault(last) else max(causes, key=lambda cause: causes[cause]), all_s - most_s, last
+            largest = max(causes, key=lambda cause: causes[cause])
+            yield "a fault" if self._has_fault(last) else largest, all_s - most_s, last
 
     def _shares(self, parts: Iterator[dict[str, float]]) -> str:
         total: collections.Counter[str] = collections.Counter()
         for each in parts:
             total.update(each)
         whole = sum(total.values())
-        return ", ".join(f"{name} {100 * part / whole:.0f}%" for name, part in total.most_common()) if whole else "unknown"
+        return ", ".join(f"{name} {100 * part / whole:.0f}%" for name, part in total.most_common() if whole)
 
     def describe(self) -> str:
         if not self.rounds:
@@ -188,7 +196,8 @@ class Timeline:
             lasts = list(self.why_last(phase))
             lines.append(f"Why the last of '{phase}' was last, with the rounds and their mean seconds behind the 90%:")
             for cause, count in collections.Counter(cause for cause, _, _ in lasts).most_common():
-                lines.append(f"  {count:4} {sum(tail_s for why, tail_s, _ in lasts if why == cause) / count:5.2f} {cause}")
+                mean_s = statistics.mean(tail_s for why, tail_s, _ in lasts if why == cause)
+                lines.append(f"  {count:4} {mean_s:5.2f} {cause}")
             often = collections.Counter(turn.index for _, _, turn in lasts).most_common(5)
             lines.append("  Most often: " + ", ".join(
                 f"server {index} of speed {self._plan.machines[index].speed:g} ({count})" for index, count in often))

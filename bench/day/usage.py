@@ -1,4 +1,4 @@
-"""Samples what a server's threads, its machine and its disk have done, so that a traced day can tell where time went."""
+"""Samples what a server's threads and its machine have done, so that a traced day can tell where time went."""
 
 import collections
 import contextlib
