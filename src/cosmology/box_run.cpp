@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "dynamics/diagnostics.h"
+#include "dynamics/portable_math.h"
 #include "dynamics/reproducible_sum.h"
 #include "world/chunks.h"
 #include "world/vectorized.h"
@@ -146,8 +147,11 @@ BoxRun::Report BoxRun::leap(double from, double to) {
   EnergyBalance& balance = state_.balance;
   const double spent = balance.spent + report.kinetic * (a - from);
   balance.spent += report.kinetic * (to - from);
-  report.imbalance =
-      (a * report.kinetic + potential + spent - balance.start) / (a * report.kinetic + std::abs(potential));
+  // Both energies can all but vanish in a smooth box, and the energy of near neighbours then sets the size of errors.
+  const double spacings = portable::cbrt(static_cast<double>(particles_.size()));
+  const double of_neighbours = physics.G() * physics.mass * physics.mass / (physics.side * spacings * spacings);
+  report.imbalance = (a * report.kinetic + potential + spent - balance.start) /
+                     std::max(a * report.kinetic + std::abs(potential), of_neighbours);
   return report;
 }
 

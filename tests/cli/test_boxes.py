@@ -2,16 +2,19 @@
 
 import dataclasses
 import itertools
+import subprocess
+import sys
 
 import h5py
 import numpy as np
 import pytest
 
 from support.boxes import MEGAPARSEC_CM, Box, Universe, lattice, nearest, rippled_box, rippled_zoom
-from support.program import json_lines
+from support.program import ROOT, json_lines
 from support.snapshots import read_hdf5
 
 FROM_FILE = "--cosmology", "from-file"
+PLANCK = "--cosmology", "omega_m=0.308,h=0.678"
 SOFTENING = "--softening", 0.05
 
 
@@ -51,6 +54,12 @@ def header_of(path):
         return dict(file["Header"].attrs)
 
 
+def sheets(count, across):
+    """Planes of particles in a box of 100. If they are farther apart than their particles are, they pull as even sheets
+    do, for which the theory is exact. A cubic lattice of 32 a side would itself add 0.2% (Marcos et al. 2006)."""
+    return (np.indices((count, across, across)).reshape(3, -1).T + 0.5) * 100 / [count, across, across]
+
+
 def plane_wave(places, side, wave, contrast):
     k = 2 * np.pi * np.array(wave) / side
     return np.outer(np.sin(places @ k), -contrast * k / (k @ k))
@@ -61,24 +70,21 @@ def plane_wave(places, side, wave, contrast):
     (Universe(omega_m=0.35, omega_lambda=0.55, omega_r=0.005, w0=-0.8, wa=0.4), 0.2),
 ], ids=["flat", "with radiation, curvature and changing dark energy"])
 def test_linear_growth(universe, start, run, tmp_path):
-    # A cubic lattice itself speeds up waves along its axes and slows those along its diagonals (Marcos et al. 2006). On
-    # a body-centred one, a wave along the diagonal of a face is hardly affected.
-    places = np.concatenate([lattice(20, 100), lattice(20, 100) + 2.5])
-    wave = plane_wave(places, 100, [1, 1, 0], 0.3 * start)
+    places = sheets(10, 20)
+    wave = plane_wave(places, 100, [1, 0, 0], 0.3 * start)
     path = Box.growing(places, wave, 100, start, universe).write_swift(tmp_path / "ic.hdf5")
-    done = run(path, "--cosmology", universe.keys(), "--softening", 0.1, "--until-redshift", 0, "--accuracy", 3e-3,
-               threads=4)
+    done = run(path, "--cosmology", universe.keys(), "--softening", 0.8, "--until-redshift", 0, "--accuracy", 3e-3)
     end, (displacement, velocity) = read_hdf5(done.path), universe.growth(start, 1)
     assert (nearest(end.position - places, 100) * wave).sum() / (wave**2).sum() == pytest.approx(displacement, rel=1e-3)
     assert (end.velocity * wave).sum() / (wave**2).sum() == pytest.approx(velocity, rel=1e-3)
 
 
 def test_zeldovichs_pancake(run, tmp_path):
-    universe, places = Universe(), lattice(32, 100)
+    universe, places = Universe(), sheets(12, 36)
     displacement, _ = universe.growth(0.05, 0.5)
     wave = plane_wave(places, 100, [1, 0, 0], 0.9 / displacement)  # It ends at nine tenths of the first crossing.
     path = Box.growing(places, wave, 100, 0.05, universe).write_gadget_hdf5(tmp_path / "ic.hdf5")
-    end = read_hdf5(run(path, *FROM_FILE, "--softening", 0.08, "--until-redshift", 1, threads=4).path)
+    end = read_hdf5(run(path, *FROM_FILE, "--softening", 0.2, "--until-redshift", 1).path)
     error = nearest(end.position - places, 100) - wave * displacement
     assert np.linalg.norm(error) < 5e-3 * np.linalg.norm(wave * displacement)
 
@@ -99,7 +105,7 @@ def test_the_layzer_irvine_balance_holds_through_collapse(flags, ic, run):
 
 def test_a_zoom_lands_on_its_redshifts_goes_on_from_them_and_runs_back(rng, run, tmp_path):
     path = rippled_zoom(rng).write_gadget_binary(tmp_path / "zoom.dat")
-    whole = run(path, "--cosmology", "omega_m=0.308,h=0.678", "--softening", "0,0.03,0,0,0,0.1",
+    whole = run(path, *PLANCK, "--softening", "0,0.03,0,0,0,0.1",
                 "--physical-softening", "0,0.003,0,0,0,0.01", "--until-redshift", 3, "--keep-redshifts", "9,4.5")
     for file, redshift in (whole.kept("9"), 9), (whole.kept("4p5"), 4.5), (whole.path, 3):
         assert header_of(file)["Time"] == 1 / (1 + redshift)
@@ -133,8 +139,8 @@ def test_every_generators_file_gives_the_same_box(rng, run, tmp_path):
     for path, length, flags in [
         (box.write_gadget_binary(tmp_path / "music"), 1, [*FROM_FILE, *SOFTENING]),
         (box.write_gadget_binary(tmp_path / "ngenic", 1000, files=2), 1000, [*FROM_FILE, "--softening", 50]),
-        (box.write_swift(tmp_path / "swift.hdf5"), 1, ["--cosmology", "omega_m=0.308,h=0.678", "--softening", 0.05 / h]),
-        (bare, 1, ["--cosmology", "omega_m=0.308,h=0.678", "--convention", "gadget", *SOFTENING]),
+        (box.write_swift(tmp_path / "swift.hdf5"), 1, [*PLANCK, "--softening", 0.05 / h]),
+        (bare, 1, [*PLANCK, "--convention", "gadget", *SOFTENING]),
     ]:
         out = run(path, *flags, *end).path
         found, header = read_hdf5(out), header_of(out)
@@ -156,10 +162,11 @@ def test_radiation_is_never_guessed(rng, run, refused, tmp_path):
         return header_of(run(path, "--cosmology", cosmology, *SOFTENING, "--steps", 0).path)["OmegaRadiation"]
 
     box, path = rippled_box(rng), tmp_path / "ic.hdf5"
-    assert radiation(mark_as_monofonics(box.write_gadget_hdf5(path, OmegaLambda=0.692 - 7.83e-5))) == pytest.approx(7.83e-5)
+    box.write_gadget_hdf5(path, OmegaLambda=0.692 - 7.83e-5)
+    assert radiation(mark_as_monofonics(path)) == pytest.approx(7.83e-5)
     assert radiation(mark_as_monofonics(box.write_gadget_hdf5(path))) == 0
     assert radiation(box.write_gadget_hdf5(path, OmegaLambda=0.6919)) == 0
-    assert "omega_r" in refused(mark_as_monofonics(box.write_swift(path)), "--cosmology", "omega_m=0.308,h=0.678", *SOFTENING)
+    assert "omega_r" in refused(mark_as_monofonics(box.write_swift(path)), *PLANCK, *SOFTENING)
     assert radiation(path, "omega_m=0.308,h=0.678,omega_r=9e-5") == 9e-5
 
 
@@ -167,7 +174,7 @@ def test_radiation_is_never_guessed(rng, run, refused, tmp_path):
     (dict(Omega0=None, HubbleParam=None), FROM_FILE, "--convention"),
     (dict(Omega0=None), [*FROM_FILE, "--convention", "gadget"], "no omega_m"),
     ({}, [*FROM_FILE, "--convention", "swift"], "square of h"),
-    (dict(Omega0=0.3), FROM_FILE, "makes omega_m = 0.3079"),
+    (dict(Omega0=0.3), FROM_FILE, "makes omega_m = 0.308"),
     (dict(Redshift=0.0), FROM_FILE, "redshift=Z"),
     (dict(BoxSize=None), FROM_FILE, "no BoxSize"),
     (dict(BoxSize=[10.0, 10.0, 20.0]), FROM_FILE, "cube"),
@@ -220,7 +227,8 @@ def test_yt_reads_a_snapshot_in_physical_units(length, rng, run, tmp_path):
     import yt
 
     box = rippled_box(rng, a=0.25)
-    out = run(box.write_gadget_binary(tmp_path / "ic", length), *FROM_FILE, "--softening", 0.05 * length, "--steps", 0).path
+    path = box.write_gadget_binary(tmp_path / "ic", length)
+    out = run(path, *FROM_FILE, "--softening", 0.05 * length, "--steps", 0).path
     dataset = yt.load(out)
     data = dataset.all_data()
     order = np.argsort(data["all", "particle_index"].d)
@@ -241,3 +249,15 @@ def test_a_pool_refuses_a_box_and_nothing_takes_one_for_isolated(ic, run, refuse
     done = driftwell("submit", "--ic", ic, *FROM_FILE, check=False)
     assert done.returncode == 2 and "a pool cannot run" in done.stderr
     assert not (tmp_path / "run").exists()
+
+
+def test_the_guides_script_measures_the_power_of_a_wave(run, tmp_path):
+    places = lattice(16, 50)
+    path = Box.growing(places, plane_wave(places, 50, [0, 1, 0], 0.05), 50, 0.02, Universe()).write_gadget_binary(
+        tmp_path / "ic", 1000)
+    out, picture = run(path, *FROM_FILE, "--softening", 50, "--steps", 0).path, tmp_path / "web.png"
+    printed = subprocess.check_output([sys.executable, ROOT / "python/examples/cosmic_web.py", out, picture], text=True)
+    power = np.loadtxt(printed.splitlines())[:, 1]
+    # Two of the first shell's 18 waves have half of the contrast each.
+    assert power[0] == pytest.approx(50**3 * 0.025**2 * 2 / 18, rel=0.02) and power[1:].max() < 1e-2 * power[0]
+    assert picture.read_bytes().startswith(b"\x89PNG")

@@ -70,8 +70,11 @@ class PeriodicGravity::Pass {
         memory_(memory),
         rules_(settings.physics),
         trees_(rules_, particles, settings.bits, periodic::choose_level(settings, count_), memory.workspace) {
-    double mass = 0;
-    for (const size_t block : trees_.occupied()) mass += trees_.root_of(block).mass;
+    double mass = 0, heaviest = 0;
+    for (const size_t block : trees_.occupied()) {
+      mass += trees_.root_of(block).mass;
+      heaviest = std::max<double>(heaviest, trees_.root_of(block).mass);
+    }
     DW_CHECK(mass > 0);
     box_.mass = static_cast<float>(mass);
     box_.radius = std::ldexp(2 * fmm::kGridStep, settings.bits);
@@ -81,7 +84,8 @@ class PeriodicGravity::Pass {
     scale_ = {.strength = guess,
               .lower_quartile = std::min(guess / 2, std::ldexp(kMostInVoids, trees_.level())),
               .unit = 4 * std::numbers::pi * mass / (blocks * side * side),
-              .particles_in_block = static_cast<double>(count_) / blocks};
+              .particles_in_block = static_cast<double>(count_) / blocks,
+              .peak_contrast = heaviest * blocks / mass - 1};
     memory.forces.resize(count_);
     measure_strength();
   }
@@ -89,17 +93,14 @@ class PeriodicGravity::Pass {
   double displacement() const { return std::ldexp(scale_.strength, -trees_.level()); }
 
   Result run() {
-    Result result{.finest_accuracy = periodic::kRoundingOfWindow / scale_.strength};
-    if (result.finest_accuracy > accuracy_) return result;
-    for (;; take_sample(result.attempts)) {
-      walk_all(periodic::rules_for_attempt(rules_, scale_, result.attempts++));
+    const double finest = periodic::kRoundingOfWindow / scale_.strength;
+    if (finest > accuracy_) return {.finest_accuracy = finest};
+    for (int attempt = 0;; take_sample(attempt)) {
+      walk_all(periodic::rules_for_attempt(rules_, scale_, attempt));
       const double reached = accuracy_in_sample();
-      if (reached <= accuracy_) break;
-      if (result.attempts == periodic::kAttempts) return {.finest_accuracy = reached};
+      if (reached <= accuracy_) return {memory_.forces, trees_.slots(), finest};
+      if (++attempt == periodic::kAttempts) return {.finest_accuracy = reached};
     }
-    result.forces = memory_.forces;
-    result.order = trees_.slots();
-    return result;
   }
 
  private:
@@ -122,7 +123,7 @@ class PeriodicGravity::Pass {
 
   // Returns false if the series that it has are good enough.
   bool solve_far_field() {
-    const int order = periodic::choose_order(accuracy_, scale_.strength);
+    const int order = periodic::choose_order(accuracy_, scale_);
     if (locals_ && locals_->order() >= order) return false;
     std::optional<periodic::FarField>& far_field = memory_.far_fields[order];
     if (!far_field) far_field.emplace(order);

@@ -29,7 +29,6 @@ class PeriodicGravity {
     std::span<const uint32_t> order;  // The particles' indices, with neighbours near each other.
     // Where pulls cancel, floats allow no finer accuracy than this. If the settings ask for one, there are no forces.
     double finest_accuracy = 0;
-    int attempts = 0;  // The walk is repeated more finely until a sample of the forces meets the accuracy.
   };
 
   PeriodicGravity();

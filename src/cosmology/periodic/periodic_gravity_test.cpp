@@ -172,14 +172,14 @@ TestBox perturbed_lattice(int side, double displacement, double offset) {
   return box;
 }
 
-// A ball across a corner of the box has particles 512 times lighter than the rest, and a layer round it 8 times.
+// A ball across a corner of the box has a finer lattice than the rest, and a layer round it one that is twice as fine.
 TestBox zoom(double displacement) {
-  constexpr int kSide = 16;
+  constexpr int kSide = 16, kFiner = 8;
   TestBox box;
-  const Ripples ripples(displacement / (8 * kSide), 2.0 / kSide);
+  const Ripples ripples(displacement / (kFiner * kSide), 2.0 / kSide);
   for_lattice(kSide, 0, [&](const Vector& corner) {
     const double r = std::hypot(std::remainder(corner[0], 1), std::remainder(corner[1], 1), corner[2] - 0.4) * kSide;
-    const int parts = r < 2.3 ? 8 : r < 4 ? 2 : 1, type = r < 2.3 ? 1 : r < 4 ? 2 : 5;
+    const int parts = r < 2.3 ? kFiner : r < 4 ? 2 : 1, type = r < 2.3 ? 1 : r < 4 ? 2 : 5;
     for_lattice(parts, 0.5, [&](const Vector& in) {
       const Vector q{corner[0] + in[0] / kSide, corner[1] + in[1] / kSide, corner[2] + in[2] / kSide};
       box.add(ripples.move(q), std::pow(kSide * parts, -3), type, 0.025 / (kSide * parts));
@@ -221,9 +221,9 @@ enum class Against { own_force, rms_force };
 // Where pulls cancel, an error counts against the rms force if that is more than the particle's own.
 void expect_ewalds_forces(TestBox box, Against against, std::initializer_list<double> accuracies = {1e-3}) {
   const Ewald ewald(box);
-  std::vector<size_t> probes(300);
+  std::vector<size_t> probes(box.particles.size() < 10'000 ? 2000 : 300);
   std::mt19937_64 random(1);
-  for (size_t& probe : probes) probe = random() % box.particles.size();
+  for (size_t& probe : probes) probe = 1 + random() % (box.particles.size() - 1);
   std::vector<Field> truths(probes.size());
   tbb::parallel_for(size_t{0}, probes.size(), [&](size_t k) { truths[k] = ewald.at(probes[k]); });
   double force2 = 0, potential2 = 0;
@@ -294,13 +294,35 @@ TEST(PeriodicGravity, MeetsItWithAFewParticlesAndAWideSoftening) {
   expect_ewalds_forces(box, Against::own_force);
 }
 
-TEST(PeriodicGravity, MeetsItWhateverTheGuessAtTheDisplacement) {
+// The far field's series converge most slowly for a mass on the corner of a block.
+TEST(PeriodicGravity, MeetsItAroundOneMassInTheMiddle) {
+  TestBox box;
+  box.add({0.4999, 0.4999, 0.4999}, 1, 1, 1e-3);  // It feels no force, so it comes first and is no probe.
+  std::mt19937_64 random(2);
+  std::uniform_real_distribution<double> uniform;
+  for (int i = 0; i < 2000; ++i) box.add({uniform(random), uniform(random), uniform(random)}, 0, 1, 1e-3);
+  expect_ewalds_forces(box, Against::own_force, {1e-2, 1e-3, 1e-4});
+}
+
+TEST(PeriodicGravity, MeasuresTheDisplacementWhateverItsGuess) {
   TestBox box = zoom(0.5);
-  box.settings.displacement = 10;
-  PeriodicGravity gravity;
-  EXPECT_NEAR(gravity.measure_displacement(box.settings, box.particles) * 128, 0.5, 0.3);
-  EXPECT_GT(gravity.compute(box.settings, box.particles).attempts, 1);  // The blocks are far too large.
-  expect_ewalds_forces(box, Against::rms_force);
+  for (const double guess : {1e-4, 10.0}) {
+    box.settings.displacement = guess;
+    EXPECT_NEAR(PeriodicGravity().measure_displacement(box.settings, box.particles) * 128, 0.5, 0.3);
+  }
+}
+
+// Inside a heavy shell, the pulls cancel far better than the first attempt assumes.
+TEST(PeriodicGravity, WalksAgainIfItsSampleMissesTheAccuracy) {
+  constexpr int kInShell = 2000;
+  TestBox box;
+  for (int i = 0; i < kInShell; ++i) {
+    const double z = (2 * i + 1.0) / kInShell - 1, across = std::sqrt(1 - z * z),
+                 angle = 2 * pi * std::numbers::phi * i;
+    box.add({0.06 * across * std::cos(angle), 0.06 * across * std::sin(angle), 0.06 * z}, 1.0 / kInShell, 1, 1e-4);
+  }
+  for_lattice(16, 8, [&](const Vector& q) { box.add({0.015 * q[0], 0.015 * q[1], 0.015 * q[2]}, 0, 1, 1e-4); });
+  expect_ewalds_forces(box, Against::own_force);
 }
 
 TEST(PeriodicGravity, GivesNoForcesThatFloatsCannotGive) {

@@ -20,6 +20,8 @@ constexpr size_t kFewestParticlesInBlock = 24;
 constexpr int kLowestOrder = 4;
 constexpr double kErrorOfLattice = 2.3e-5, kErrorOverStrength = 2.1e-4, kGainOfOrder = 3.3;
 constexpr double kShareOfFarField = 0.2;  // Of the accuracy.
+// The same for the greatest errors, which come from a unit of contrast on the corner of a block.
+constexpr double kErrorOfPeak = 3e-4, kGainOfOrderAtPeak = 2.9;
 
 // The fast pair kernel's median error on a lattice, in the same units.
 constexpr double kErrorOfFastPairs = 5.7e-6;
@@ -61,10 +63,14 @@ int choose_level(const PeriodicSettings& settings, size_t count) {
   return level;
 }
 
-int choose_order(double accuracy, double strength) {
+int choose_order(double accuracy, const FieldScale& scale) {
   int order = kLowestOrder;
-  double error = kErrorOfLattice / strength + kErrorOverStrength;
-  for (; order < kMaxOrder && error > kShareOfFarField * accuracy; ++order) error /= kGainOfOrder;
+  double typical = kErrorOfLattice / scale.strength + kErrorOverStrength;
+  double of_peak = kErrorOfPeak * scale.peak_contrast / scale.strength;
+  for (; order < kMaxOrder && (typical > kShareOfFarField * accuracy || of_peak > accuracy); ++order) {
+    typical /= kGainOfOrder;
+    of_peak /= kGainOfOrderAtPeak;
+  }
   return order;
 }
 

@@ -14,15 +14,16 @@ constexpr double kRoundingOfWindow = 6e-8;
 
 int choose_level(const PeriodicSettings& settings, size_t count);
 
-// Of the far field's series.
-int choose_order(double accuracy, double strength);
-
 struct FieldScale {
   double strength;
   double lower_quartile;      // Of the accelerations, in the same units. Voids have far less than the median.
   double unit;                // The acceleration at a strength of 1, in the tree's units.
   double particles_in_block;  // On average.
+  double peak_contrast;       // The heaviest block's mass over the mean, less 1.
 };
+
+// Of the far field's series.
+int choose_order(double accuracy, const FieldScale& scale);
 
 // Each attempt is finer than the one before. The last leaves little but the rounding.
 constexpr int kAttempts = 4;
