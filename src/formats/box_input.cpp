@@ -129,11 +129,14 @@ Particles load(const ParticleSource& reader, const std::string& ic, const Conver
   return particles;
 }
 
-double total_mass(const ParticleSource& reader) {
+// Of the masses as the run will have them, so that its own snapshots give the same sum.
+double total_mass(const ParticleSource& reader, double mass_factor) {
   ReproducibleSum sum;
   reader.read([&](const Batch& batch) {
     if (std::ranges::max(batch.mass) > 1e100) throw InputError("a particle's mass is over 1e100");
-    sum += ReproducibleSum::of(batch.mass);
+    std::vector<double> masses = batch.mass;
+    for (double& mass : masses) mass *= mass_factor;
+    sum += ReproducibleSum::of(masses);
   });
   return sum.value();
 }
@@ -184,7 +187,7 @@ BoxInput open_box(const std::string& ic, const PhysicsChoices& choices, const Bo
 
   Inspection found = inspect(reader, ic, choices, {.softening = physics.softening});
   input.notes.insert(input.notes.end(), found.notes.begin(), found.notes.end());
-  physics.mass = total_mass(reader) * to_h;
+  physics.mass = total_mass(reader, to_h);
   input.units = blaming(ic, [&] {
     if (found.survey.extent().count >= UINT32_MAX) throw InputError("one process takes fewer than 2^32 particles");
     require_particles_in_box(found.survey.extent(), header.box_size);

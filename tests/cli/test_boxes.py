@@ -142,8 +142,9 @@ def test_every_generators_file_gives_the_same_box(rng, run, tmp_path):
         (box.write_swift(tmp_path / "swift.hdf5"), 1, [*PLANCK, "--softening", 0.05 / h]),
         (bare, 1, [*PLANCK, "--convention", "gadget", *SOFTENING]),
     ]:
-        out = run(path, *flags, *end).path
-        found, header = read_hdf5(out), header_of(out)
+        done = run(path, *flags, *end)
+        assert run(done.path, *FROM_FILE, "--backward", "--steps", 1).digests == done.digests[:-3:-1]
+        found, header = read_hdf5(done.path), header_of(done.path)
         assert header["UnitLength_in_cm"] * length == pytest.approx(MEGAPARSEC_CM)
         assert header["BoxSize"] == pytest.approx(box.side * length)
         assert np.abs(nearest(found.position / length - expected.position, box.side)).max() < 1e-3 * moved

@@ -220,6 +220,7 @@ enum class Against { own_force, rms_force };
 
 // Where pulls cancel, an error counts against the rms force if that is more than the particle's own.
 void expect_ewalds_forces(TestBox box, Against against, std::initializer_list<double> accuracies = {1e-3}) {
+  box.settings.displacement = PeriodicGravity().measure_displacement(box.settings, box.particles);
   const Ewald ewald(box);
   std::vector<size_t> probes(box.particles.size() < 10'000 ? 2000 : 300);
   std::mt19937_64 random(1);
