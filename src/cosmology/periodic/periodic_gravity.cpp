@@ -22,7 +22,7 @@ constexpr size_t kParticlesForSampledLeaf = 8192, kFewestSampledLeaves = 24, kMo
 constexpr double kMedianInSample = 0.8, kPercentileInSample = 3;
 constexpr double kLeastQuartile = 0.25;  // Over the median. Symmetry can make a quarter of all forces vanish.
 // Once haloes hold most particles, the quartile overrates the voids. Their displacement is below this share of the box.
-constexpr double kMostInVoids = 0.08;
+constexpr double kMostInVoids = 0.04;
 constexpr double kLeastStrength = 1e-7;  // No accuracy can be met below this.
 
 // Some particles' forces, computed far more finely than the rest will be.
@@ -171,11 +171,12 @@ class PeriodicGravity::Pass {
     });
   }
 
-  // The finest that the sample vouches for. An error counts against the particle's acceleration, or the median one.
+  // The finest that the sample vouches for. An error counts against the particle's acceleration, unless that is weak.
   double accuracy_in_sample() const {
+    const double least = std::min(scale_.strength, 2 * scale_.lower_quartile) * scale_.unit;
     std::vector<double> errors;
     for (const auto& [slot, force] : sample_) {
-      const double size = std::max(distance(force, {}), scale_.strength * scale_.unit);
+      const double size = std::max(distance(force, {}), least);
       errors.push_back(distance(force, memory_.forces[slot]) / size);
     }
     return std::max(percentile(errors, 50) / kMedianInSample, percentile(errors, 99) / kPercentileInSample);
