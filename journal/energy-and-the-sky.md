@@ -38,7 +38,7 @@ The errors are relative to `export --forces`. The unusual inputs are those of `t
 | A soft halo with hard stars | 8.9e-4 | 2.6e-3 | 5.7e-3 |
 | Masses over 19 decades | 3.0e-4 | 3.4e-3 | 4.0e-2 |
 
-500 separate clumps do not fit into the model's 24,000 split cells. That is refused, unless the query has a region, for which a model is then made.
+500 separate clumps do not fit into the model's 24,000 split cells, and need [tiles](#tiles).
 
 **The cost.** A model takes 0.6 to 1.1 s of CPU for the merger. The times below are for a histogram of all energies, on a loaded machine, in one run each.
 
@@ -68,4 +68,30 @@ We first split for every such particle. The outer halo of `merger` with a millio
 So the heaviest 24,000 of a family go first, if they stand out from the rest, and the rest follow only in a family of up to 65,536. Those two cases then took 1.4 s and were 2e-4 off. 12,000 heavy particles no longer all fit, and one of 30 neighbours was 3% off.
 Such splits may take only three quarters of the cells, because they uncover close pairs, which are rough. A cell of a few heavy leaves also has a large octupole, so it is opened if that could be 0.1% of the potential.
 
-With 3,000 holes among 30,000 stars, the median error is 6e-5 and the worst 3e-3 (`test_potentials_beside_heavy_particles.py`, by bins). 9,000 tight pairs still do not fit, and are refused.
+With 3,000 holes among 30,000 stars, the median error is 6e-5 and the worst 3e-3 (`test_potentials_beside_heavy_particles.py`, by bins).
+
+## Tiles
+
+A model that had run out of cells for heavy particles was used all the same, and that was the 3%. Now a model counts only if neither its roughness nor its graininess is over the limit.
+Otherwise its box is halved, and each half gets a model of its own. A query scans each tile in which it selects anything, and the sums are added. That replaces the model of a query's own region, in which a particle had another potential than elsewhere.
+
+| Option | Verdict |
+|---|---|
+| More cells | The sums of a census take 47 MB at 65,536 cells, and it only moves the limit |
+| Refuse what does not fit | It refuses small galaxies, for an error that few of their particles have |
+| The front server computes tree potentials | The bits would depend on the split |
+| Holders add the wells of near neighbours, with ghosts from other slices | It alone would mend the crowd too. It needs a new kind of task and a search across blocks, and was not built |
+| Call every particle heavy that has lighter ones near it | Not built. The halo of every large merger would qualify, and need dozens of tiles |
+| **Tiles** | Chosen |
+
+These are Plummer spheres with a softening of a thousandth of their scale, on two servers of a loaded machine, in one run each. The heavy particles have five sixths of the mass. 30 light ones were put one softening from a heavy one.
+
+| Heavy and light particles | Seconds | Worst of the 30 |
+|---|---|---|
+| 12,000 and 70,000 | 36 | 1.7e-4 |
+| 30,000 and 100,000 | 82 | 2.0e-4 |
+| 60,000 and 100,000 | 126 | 1.3e-4 |
+| 100,000 and 100,000, which is a crowd | 4 | 1e-1 |
+
+So the crowd's wells are still smoothed away. The worst of that run's 130,000 bins was off by 5e-3, since the share of space in which a well shows falls with the square of the number of particles. The answer now states the bound, as `missing_well`.
+Small galaxies pay a little: `merger` with 60,000 particles went from 9.5 to 15 s, and its worst bin from 1.7e-3 to 7e-4. Encounters of 20,000 and 100,000, and `merger` with 200,000, have the same errors as before.

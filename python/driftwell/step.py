@@ -245,7 +245,8 @@ class Step:
         """The catalogue of self-bound systems, heaviest first: their `ids`, `hosts`, `counts`, `masses`, `type_masses`,
         `centres`, `velocities` and `half_mass_radii`. Each is what is left of a galaxy, of a clump of the step `since`
         (by default the run's first), or of one of `sources`, which are ranges of IDs such as [(1, 500), (501, 900)].
-        A system has the same ID in every step: its rank by mass in the step `since`."""
+        A system has the same ID in every step: its rank by mass in the step `since`. `absent_ids` are those that are no
+        group in this step, `absent_merged` says which have merged, and `absent_heirs` who was offered their particles."""
         return self._arrays("/groups", dict(min_count=min_count, since=since, sources=sources))
 
     def nearest(self, centre, count=1, **selection):

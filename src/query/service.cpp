@@ -65,6 +65,7 @@ struct QueryService::Parts {
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         digests(watch, client, net.tree, config.digests_folder, config.seed),
+        mass_models(watch, config.limit_bytes),
         catalogues(watch, config.limit_bytes),
         memory(threads, MemoryAccount::of_process(), config.limit_bytes),
         pool{watch, client, commands, digests, mass_models, catalogues, memory, 0, particles_in_later_scan(config)},
@@ -173,7 +174,7 @@ struct QueryService::Parts {
   QueryEngine engine;
   EngineClient client;
   DigestLog digests;
-  MassModels mass_models{watch};
+  MassModels mass_models;
   Catalogues catalogues;
   AnswerMemory memory;
   const PoolAccess pool;

@@ -72,3 +72,44 @@ def test_a_large_crowd_leaves_the_room_to_the_heavy_particles(start_pool: Any, t
     for i in np.flatnonzero(world.mass == NEIGHBOUR)[:30]:
         one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
         assert one["mean_potential"][0] == pytest.approx(world.potential[i], rel=4e-3)
+
+
+def test_heavy_particles_that_overfill_one_model(start_pool: Any, tmp_path: Path) -> None:
+    rng = np.random.default_rng(7)
+    snapshot = with_retinue(rng, blob(rng, 14_000, 100)) + blob(rng, 70_000, 5)
+    flags = "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 0.01, 1e-9).flags(), "--steps", 0
+    pool = start_pool(*flags, "--stay", "--servers", 2)
+    driftwell("evolve", *flags, "--forces", "--threads", 2, "--out", tmp_path / "true.hdf5")
+    world = read_hdf5(tmp_path / "true.hdf5")
+    pool.wait_for_step(0)
+    everywhere = dict(rmax=1e5, scale="linear", bins=1, mean="potential")
+    for i in np.flatnonzero(world.mass == NEIGHBOUR)[:60]:
+        one = arrays(pool, "profile", ids=world.id[i], **everywhere)
+        assert one["mean_potential"][0] == pytest.approx(world.potential[i], rel=4e-3)
+
+    # Each particle is in exactly one tile, whether it is summed or returned.
+    whole = arrays(pool, "profile", **everywhere)
+    assert whole["count"][0] == len(world)
+    assert whole["mean_potential"][0] == pytest.approx(np.average(world.potential, weights=world.mass), rel=2e-4)
+    limit = np.median(world.potential)
+    deep = arrays(pool, "particles", cut=f"potential::{limit}", fields="ids")["ids"]
+    assert len(set(deep)) == len(deep) == arrays(pool, "sums", cut=f"potential::{limit}")["count"]
+    is_clear = np.abs(world.potential / limit - 1) > 1e-2
+    assert np.array_equal(np.isin(world.id, deep)[is_clear], (world.potential < limit)[is_clear])
+
+
+def test_an_answer_says_how_deep_a_well_of_the_crowd_it_can_lack(start_pool: Any, tmp_path: Path) -> None:
+    rng = np.random.default_rng(8)
+    snapshot = with_retinue(rng, blob(rng, 150_000))
+    flags = "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 0.01, 1e-9).flags(), "--steps", 0
+    pool = start_pool(*flags, "--stay", "--servers", 2)
+    driftwell("evolve", *flags, "--forces", "--threads", 2, "--out", tmp_path / "true.hdf5")
+    world = read_hdf5(tmp_path / "true.hdf5")
+    pool.wait_for_step(0)
+    assert "missing_well" not in arrays(pool, "profile", rmax=1e5)
+    errors = []
+    for i in np.flatnonzero(world.mass == NEIGHBOUR)[:30]:
+        one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
+        errors.append(abs(one["mean_potential"][0] / world.potential[i] - 1))
+    softened_well = Workload.G * world.mass.max() / 0.01
+    assert 4e-3 < max(errors) <= one["missing_well"] < 2 * softened_well / np.abs(world.potential).min()

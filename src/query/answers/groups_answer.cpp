@@ -30,12 +30,19 @@ Answerer ask_groups(Parameters& parameters) {
       velocities.insert(velocities.end(), velocity.begin(), velocity.end());
       radii.push_back(group.half_mass_radius);
     }
+    std::vector<uint64_t> absent, merged, heirs;
+    for (const AbsentGroup& group : catalogue->absent) {
+      absent.push_back(group.id);
+      merged.push_back(group.has_merged ? 1 : 0);
+      heirs.push_back(group.heir);
+    }
     return table_response(
         reader,
         {make_array("ids", ids), make_array("hosts", hosts), make_array("counts", counts), make_array("masses", masses),
          make_array("type_masses", type_masses, {ids.size(), kTypes}), make_array("centres", centres, {ids.size(), 3}),
          make_array("velocities", velocities, {ids.size(), 3}), make_array("half_mass_radii", radii),
-         make_array("sampled", sampled), make_scalar("since", catalogue->origins->step.value)},
+         make_array("sampled", sampled), make_array("absent_ids", absent), make_array("absent_merged", merged),
+         make_array("absent_heirs", heirs), make_scalar("since", catalogue->origins->step.value)},
         format);
   };
 }

@@ -19,6 +19,10 @@ namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
+using Box = MassModels::Box;
+using Tile = MassModels::Tile;
+
+constexpr Box kAllSpace{-INFINITY, -INFINITY, -INFINITY, INFINITY, INFINITY, INFINITY};
 
 // journal/energy-and-the-sky.md has the measurements behind these.
 
@@ -28,18 +32,17 @@ constexpr double kSampleCount = 16384;
 constexpr uint64_t kMostInASmallFamily = 1024;
 constexpr size_t kMostSampledInLeaf = 6;
 // A leaf's roughness is the share of the potential that depends on how its mass is arranged. Errors are about a tenth
-// of it. Leaves are split down to the first value, and a model that stays above the second is refused.
+// of it. Leaves are split down to the first value, and a model that stays above the second is not used.
 constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 2e-2;
 // A leaf's graininess is the greatest share of the potential by which it can err beside its heaviest particle.
-// Smoothing shows only in the neighbours of that particle, so leaves are split for it only with the room that roughness
-// leaves.
-constexpr double kWantedGraininess = 2e-3;
-constexpr double kMostHeavyParticles = 24'000;  // Of a family. So many take about all of that room.
-// What is left goes to the family's other particles if it has no more than these. The wells of more hardly show.
-constexpr uint64_t kMostInAGrainyCrowd = 65'536;
+// Leaves are split down to the first value, and a model that stays above the second is not used.
+constexpr double kWantedGraininess = 2e-3, kWorstGraininess = 4e-3;
+// So many of a family can be heavy. The share of space in which a well shows falls with the square of their number.
+constexpr double kMostHeavyParticles = 65'536;
 constexpr size_t kMaxSplitCells = 24'000;           // The model then takes up to 4 MB, and the sums of a census 16 MB.
 constexpr size_t kMaxSplitCellsForGrains = 18'000;  // The rest is for the rough leaves that this uncovers.
 constexpr int kMaxRounds = 24;
+constexpr int kMaxTilesInAQuery = 64;   // With those that are halved. Each takes seconds.
 constexpr uint64_t kFewestToFill = 64;  // About as many cells as a zoom on the whole of a lump makes.
 // A census counts masses in 2^-26 of this share of their total, which is as fine as its words allow.
 constexpr int kMassUnitBits = -34;
@@ -47,7 +50,7 @@ constexpr double kOpeningOfEstimates = 1;
 // Judging a leaf takes about as long as encoding this many items of an answer.
 constexpr uint64_t kItemsInLeaf = 100;
 
-constexpr size_t kRememberedBytes = 12 << 20;
+constexpr uint64_t kLeastRememberedBytes = 12 << 20, kMostRememberedBytes = 64 << 20, kLimitOverMemo = 32;
 constexpr Duration kRememberedFor = 5min;
 
 // The types that have one softening length.
@@ -63,11 +66,17 @@ struct Family {
 
 struct RoughLump {
   double roughness;
-  double graininess;         // Of a heavy particle,
-  double crowds_graininess;  // or of one of the crowd.
+  double graininess;    // It is 0 unless the lump has a heavy particle.
+  double missing_well;  // The same for any particle.
   size_t family;
   Lump lump;
 };
+
+[[noreturn]] void refuse_so_much_structure() {
+  throw HttpError(413,
+                  "there are too many separate systems or heavy particles here to model their potential in one query; "
+                  "choose a smaller sphere or box, or use `driftwell export --forces`");
+}
 
 std::vector<Family> plan_families(StepReader& reader) {
   const Physics& physics = reader.physics();
@@ -116,18 +125,11 @@ pb::MassModel model_of(const Physics& physics, const std::vector<Family>& famili
   return model;
 }
 
-// Holds the selection's sphere and box.
-GridBox bounds_of(const pb::Selection& selection, const Grid& grid) {
+GridBox bounds_of(const Box& box, const Grid& grid) {
   GridBox bounds;
   for (int axis = 0; axis < 3; ++axis) {
-    double low = selection.box().empty() ? -INFINITY : selection.box(axis);
-    double high = selection.box().empty() ? INFINITY : selection.box(3 + axis);
-    if (!selection.sphere().empty()) {
-      low = std::max(low, selection.sphere(axis) - selection.sphere(3));
-      high = std::min(high, selection.sphere(axis) + selection.sphere(3));
-    }
-    bounds.low[axis] = position_on_grid(grid, axis, low).value_or(INT64_MIN);
-    bounds.high[axis] = std::max(position_on_grid(grid, axis, high).value_or(INT64_MAX), bounds.low[axis]);
+    bounds.low[axis] = position_on_grid(grid, axis, box[axis]).value_or(INT64_MIN);
+    bounds.high[axis] = std::max(position_on_grid(grid, axis, box[3 + axis]).value_or(INT64_MAX), bounds.low[axis]);
   }
   return bounds;
 }
@@ -184,8 +186,7 @@ std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector
       const double width = std::ldexp(1, family.tree->leaves[lump.leaf].width_bits);
       const double well =
           physics.G / physics.grid.position_unit * lost_well(lump, width, softening, std::sqrt(squared_gap));
-      found.push_back(
-          {quadrupole, lump.heaviest > crowd ? well : 0, family.count <= kMostInAGrainyCrowd ? well : 0, index, lump});
+      found.push_back({quadrupole, lump.heaviest > crowd ? well : 0, well, index, lump});
     }
   }
   std::vector<uint32_t> all(probes.size());
@@ -195,7 +196,7 @@ std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector
   for (size_t i = 0; i < found.size(); ++i) {
     found[i].roughness /= std::abs(potentials[i]);
     found[i].graininess /= std::abs(potentials[i]);
-    found[i].crowds_graininess /= std::abs(potentials[i]);
+    found[i].missing_well /= std::abs(potentials[i]);
   }
   return found;
 }
@@ -246,8 +247,32 @@ bool refine(std::vector<Family>& families, std::span<const RoughLump> rough, dec
   return false;
 }
 
-// Returns the roughness that is left.
-double fit(StepReader& reader, const GridBox& region, pb::MassModel& model) {
+// Each half has as many of the box's lumps, and so needs about as many cells. The cut is across their longest extent.
+std::array<Box, 2> halves_of(const Box& box, const std::vector<Family>& families, const Grid& grid) {
+  std::array<std::vector<double>, 3> places;
+  for (const Family& family : families) {
+    for (const Lump& lump : family.lumps) {
+      Vector place;
+      bool is_inside = true;
+      for (int axis = 0; axis < 3; ++axis) {
+        place[axis] = grid.position(axis, CensusTree::coordinate_of(lump.centre[axis]));
+        is_inside &= place[axis] >= box[axis] && place[axis] < box[3 + axis];
+      }
+      for (int axis = 0; axis < 3 && is_inside; ++axis) places[axis].push_back(place[axis]);
+    }
+  }
+  const size_t count = places[0].size();
+  if (count == 0) refuse_so_much_structure();
+  for (std::vector<double>& along : places) std::ranges::sort(along);
+  const auto extent = [&](int axis) { return places[axis][3 * count / 4] - places[axis][count / 4]; };
+  const int axis = std::ranges::max(std::array{0, 1, 2}, {}, extent);
+  std::array halves{box, box};
+  halves[0][3 + axis] = halves[1][axis] = places[axis][count / 2];
+  return halves;
+}
+
+Tile fit(StepReader& reader, const Box& box) {
+  const GridBox region = bounds_of(box, reader.physics().grid);
   reader.set_urgency(pb::QueryTask::WIDE);
   std::vector<Family> families = plan_families(reader);
   for (int round = 1;; ++round) {
@@ -259,74 +284,109 @@ double fit(StepReader& reader, const GridBox& region, pb::MassModel& model) {
       }
       lumps += family.lumps.size();
     }
-    double roughness = 0;
+    double roughness = 0, graininess = 0, missing_well = 0;
     bool is_refined = false;
+    pb::MassModel model;
     reader.compute(kItemsInLeaf * lumps, [&] {
       model = model_of(reader.physics(), families);
       const std::vector<RoughLump> judged = judge_lumps(model, families, region);
       const std::vector<RoughLump> rough = those_over(judged, &RoughLump::roughness, kWantedRoughness);
+      const std::vector<RoughLump> grainy = those_over(judged, &RoughLump::graininess, kWantedGraininess);
       roughness = rough.empty() ? 0 : rough.front().roughness;
-      // A few leaves that are just over a limit are not worth another census.
-      const auto refines_rough = [&] {
-        return roughness > 2 * kWantedRoughness && refine(families, rough, zoom_into, kMaxSplitCells);
-      };
-      const auto refines_grains = [&](double RoughLump::*measure) {
-        const std::vector<RoughLump> grainy = those_over(judged, measure, kWantedGraininess);
-        return !grainy.empty() && grainy.front().*measure > 2 * kWantedGraininess &&
-               refine(families, grainy, part_heaviest, kMaxSplitCellsForGrains);
-      };
-      is_refined = round < kMaxRounds && (refines_rough() || refines_grains(&RoughLump::graininess) ||
-                                          refines_grains(&RoughLump::crowds_graininess));
+      graininess = grainy.empty() ? 0 : grainy.front().graininess;
+      for (const RoughLump& lump : judged) missing_well = std::max(missing_well, lump.missing_well);
+      // A few leaves that are just over what is wanted are not worth another census.
+      is_refined =
+          round < kMaxRounds &&
+          ((roughness > 2 * kWantedRoughness && refine(families, rough, zoom_into, kMaxSplitCells)) ||
+           (graininess > kWorstGraininess && refine(families, grainy, part_heaviest, kMaxSplitCellsForGrains)));
     });
-    spdlog::debug("census {} of the mass has {} lumps, with a roughness of {:.2g}", round, lumps, roughness);
-    if (!is_refined) return roughness;
+    spdlog::debug("census {} of the mass has {} lumps, with a roughness of {:.2g} and a graininess of {:.2g}", round,
+                  lumps, roughness, graininess);
+    if (is_refined) continue;
+    if (roughness <= kWorstRoughness && graininess <= kWorstGraininess) return {std::move(model), missing_well};
+    return {.halves = halves_of(box, families, reader.physics().grid)};
   }
+}
+
+bool needs_model(const pb::Selection& selection) {
+  return std::ranges::any_of(selection.cuts(), needs_mass_model, &pb::Selection::Cut::quantity);
+}
+
+bool needs_model(const pb::Binning& binning) {
+  return std::ranges::any_of(binning.axes(), needs_mass_model, &pb::Binning::Axis::quantity) ||
+         std::ranges::any_of(binning.moments(), needs_mass_model, &pb::Binning::Moment::first);
+}
+
+void give_model(pb::QueryTask& task, const pb::MassModel& model) {
+  if (needs_model(task.selection())) *task.mutable_selection()->mutable_mass_model() = model;
+  if (needs_model(task.binning())) *task.mutable_binning()->mutable_mass_model() = model;
+}
+
+// Whatever its cuts on the potential say.
+bool may_select_any(StepReader& reader, pb::Selection selection) {
+  const auto gone = std::ranges::remove_if(*selection.mutable_cuts(), needs_mass_model, &pb::Selection::Cut::quantity);
+  selection.mutable_cuts()->erase(gone.begin(), gone.end());
+  selection.clear_galaxy();
+  return std::ranges::any_of(reader.count_types(selection), [](uint64_t count) { return count > 0; });
 }
 
 }  // namespace
 
-MassModels::MassModels(const ViewWatch& watch)
-    : memo_(watch, kRememberedBytes, [](const Fitted& fitted) { return fitted.model.ByteSizeLong(); }) {}
+MassModels::MassModels(const ViewWatch& watch, uint64_t limit_bytes)
+    : memo_(watch, std::clamp(limit_bytes / kLimitOverMemo, kLeastRememberedBytes, kMostRememberedBytes),
+            [](const Tile& tile) { return tile.model ? tile.model->ByteSizeLong() : 0; }) {}
 
-std::shared_ptr<const pb::MassModel> MassModels::get(StepReader& reader, const pb::Selection& selection) {
-  // The model of all space comes first, so that a particle has the same potential in every query.
-  const Grid& grid = reader.physics().grid;
-  for (const GridBox& region : {bounds_of({}, grid), bounds_of(selection, grid)}) {
-    const std::string key = cache_key(reader, fmt::format("{} {}", region.low, region.high));
-    const auto fitted = memo_.get(key, kRememberedFor, [&] {
-      Fitted made;
-      made.roughness = fit(reader, region, made.model);
-      if (made.roughness > kWorstRoughness) made.model = {};
-      return made;
-    });
-    reader.set_urgency(pb::QueryTask::BULK);
-    if (fitted->roughness <= kWorstRoughness) return {fitted, &fitted->model};
+std::shared_ptr<const Tile> MassModels::get(StepReader& reader, const Box& box) {
+  auto tile = memo_.get(cache_key(reader, fmt::format("{}", box)), kRememberedFor, [&] { return fit(reader, box); });
+  reader.set_urgency(pb::QueryTask::BULK);
+  if (tile->model) reader.note_missing_well(tile->missing_well);
+  return tile;
+}
+
+void MassModels::complete(StepReader& reader, pb::QueryTask& task) {
+  if (!lacks_mass_model(task)) return;
+  if (const auto all = get(reader, kAllSpace); all->model) give_model(task, *all->model);
+}
+
+void MassModels::for_each_tile(StepReader& reader, const pb::QueryTask& task,
+                               const std::function<void(pb::QueryTask)>& visit) {
+  int tiles = 0;
+  for (std::vector<Box> waiting{kAllSpace}; !waiting.empty();) {
+    const Box box = waiting.back();
+    waiting.pop_back();
+    pb::QueryTask part = task;
+    *part.mutable_selection() = within_box(task.selection(), box);
+    if (!may_select_any(reader, part.selection())) continue;
+    if (++tiles > kMaxTilesInAQuery) refuse_so_much_structure();
+    const std::shared_ptr<const Tile> tile = get(reader, box);
+    if (tile->model) {
+      give_model(part, *tile->model);
+      visit(std::move(part));
+    } else {
+      waiting.insert(waiting.end(), tile->halves.begin(), tile->halves.end());
+    }
   }
-  throw HttpError(
-      413,
-      "there are too many separate systems here to model their potential at once; choose a smaller sphere or "
-      "box, or use `driftwell export --forces`");
 }
 
 bool MassModels::sweep() { return memo_.sweep(kRememberedFor); }
 
+bool lacks_mass_model(const pb::QueryTask& task) {
+  const auto lacks = [](const auto& message) { return needs_model(message) && !message.has_mass_model(); };
+  return lacks(task.selection()) || lacks(task.binning());
+}
+
 void complete_frames(StepReader& reader, pb::QueryTask& task) {
-  const auto complete = [&](auto& message, bool wants_model) {
-    if (wants_model && !message.has_mass_model()) {
-      *message.mutable_mass_model() = *reader.pool().mass_models.get(reader, task.selection());
-    }
+  reader.pool().mass_models.complete(reader, task);
+  const auto complete = [&](auto& message) {
     if (message.orientation().observer().empty()) return;
     constexpr double kMilliarcsecondsInRadian = 180 * 3600e3 / std::numbers::pi,
                      kSecondsInYear = kSecondsInGigayear / 1e9;
     message.mutable_orientation()->set_proper_motion_unit(kMilliarcsecondsInRadian * kSecondsInYear /
                                                           reader.units().time_s());
   };
-  using std::ranges::any_of;
-  complete(*task.mutable_selection(), any_of(task.selection().cuts(), needs_mass_model, &pb::Selection::Cut::quantity));
-  if (!task.has_binning()) return;
-  pb::Binning& binning = *task.mutable_binning();
-  complete(binning, any_of(binning.axes(), needs_mass_model, &pb::Binning::Axis::quantity) ||
-                        any_of(binning.moments(), needs_mass_model, &pb::Binning::Moment::first));
+  complete(*task.mutable_selection());
+  if (task.has_binning()) complete(*task.mutable_binning());
 }
 
 }  // namespace driftwell

@@ -131,15 +131,19 @@ WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection,
   return sample;
 }
 
-pb::Selection within_cube(pb::Selection selection, const Vector& centre, double half_width) {
-  const bool had_box = !selection.box().empty();
-  selection.mutable_box()->Resize(6, 0);
+pb::Selection within_box(pb::Selection selection, const std::array<double, 6>& box) {
+  if (selection.box().empty()) selection.mutable_box()->Assign(box.begin(), box.end());
   for (int axis = 0; axis < 3; ++axis) {
-    const double low = centre[axis] - half_width, high = centre[axis] + half_width;
-    selection.set_box(axis, had_box ? std::max(low, selection.box(axis)) : low);
-    selection.set_box(3 + axis, had_box ? std::min(high, selection.box(3 + axis)) : high);
+    selection.set_box(axis, std::max(box[axis], selection.box(axis)));
+    selection.set_box(3 + axis, std::min(box[3 + axis], selection.box(3 + axis)));
   }
   return selection;
+}
+
+pb::Selection within_cube(pb::Selection selection, const Vector& centre, double half_width) {
+  const auto [x, y, z] = centre;
+  return within_box(std::move(selection),
+                    {x - half_width, y - half_width, z - half_width, x + half_width, y + half_width, z + half_width});
 }
 
 }  // namespace driftwell

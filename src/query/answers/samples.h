@@ -38,7 +38,8 @@ struct WeightedSample {
 // there are over a hundred. It has up to twice as many if it must favour heavy ones. `types` is from `count_types`.
 WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection, const Cells& types, uint64_t count);
 
-// The part of the selection that lies within a cube.
+// The part of the selection that lies within a box, which is given as in a selection, or within a cube.
+pb::Selection within_box(pb::Selection selection, const std::array<double, 6>& box);
 pb::Selection within_cube(pb::Selection selection, const Vector& centre, double half_width);
 
 }  // namespace driftwell

@@ -68,6 +68,13 @@ bool orbit_within(const Core& a, const Core& b) {
          1;
 }
 
+// What has become of an origin in one step.
+struct Fate {
+  std::optional<Group> group;
+  bool has_merged = false;
+  std::optional<size_t> heir;  // The origin that was offered what it has lost.
+};
+
 // Passes over the origins, from the lightest to the heaviest.
 class Tracker {
  public:
@@ -81,8 +88,8 @@ class Tracker {
     locate_cores();
   }
 
-  // `alone` has what some sources are known to give by themselves. Returns a group or nothing for each origin.
-  std::vector<std::optional<Group>> run(std::map<size_t, Group> alone) {
+  // `alone` has what some sources are known to give by themselves. Returns the fate of each origin.
+  std::vector<Fate> run(std::map<size_t, Group> alone) {
     for (size_t index = 0; index < origins_.size(); ++index) {
       const Origin& origin = origins_[index];
       if (const auto known = alone.find(origin.source); known != alone.end())
@@ -107,10 +114,10 @@ class Tracker {
     };
     if (std::erase_if(rivals, has_lost) > 0) outcomes = pass(sorted(rivals));
 
-    std::vector<std::optional<Group>> groups;
-    for (const Outcome& outcome : outcomes)
-      groups.push_back(outcome.group ? std::optional(std::move(*outcome.group)) : std::nullopt);
-    return groups;
+    std::vector<Fate> fates;
+    for (const auto& [group, offered_mass, heir, has_merged] : outcomes)
+      fates.push_back({group ? std::optional(std::move(*group)) : std::nullopt, has_merged, heir});
+    return fates;
   }
 
  private:
@@ -139,6 +146,7 @@ class Tracker {
     Group* group = nullptr;  // Null if it has dissolved or merged.
     double offered_mass = 0;
     std::optional<size_t> heir;
+    bool has_merged = false;
 
     double mass() const { return group ? group->mass : 0; }
   };
@@ -148,8 +156,9 @@ class Tracker {
     size_t satellite = 0;
   };
 
-  // Each host with its heaviest satellite, if that could outweigh it with what it has lost.
-  static std::vector<Rivals> rivals_in(std::span<const Outcome> outcomes) {
+  // Each host that has been torn up, with its heaviest satellite, if that could outweigh it with what it has lost.
+  // A satellite in a living core would win by chance, since it binds the host's particles and has its own as well.
+  std::vector<Rivals> rivals_in(std::span<const Outcome> outcomes) const {
     std::map<size_t, size_t> heaviest;
     for (size_t index = 0; index < outcomes.size(); ++index) {
       if (!outcomes[index].group || !outcomes[index].heir) continue;
@@ -159,7 +168,7 @@ class Tracker {
     std::vector<Rivals> rivals;
     for (const auto& [host, satellite] : heaviest) {
       const double lost = outcomes[host].offered_mass - outcomes[host].mass();
-      if (outcomes[host].group && outcomes[satellite].mass() + lost > outcomes[host].mass())
+      if (outcomes[host].group && !has_a_core(host) && outcomes[satellite].mass() + lost > outcomes[host].mass())
         rivals.push_back({host, satellite});
     }
     return rivals;
@@ -179,7 +188,8 @@ class Tracker {
       Group* const group = result.group ? &*result.group : nullptr;
       Outcome& outcome = outcomes[index];
       outcome.heir = merger_of(index, heavier, group ? group->system.core : track.core);
-      if (!outcome.heir) {
+      outcome.has_merged = outcome.heir.has_value();
+      if (!outcome.has_merged) {
         outcome = {group, result.offered_mass, host_of(heavier, group ? group->place.middle : track.core.middle)};
         if (group) offer.satellites.emplace(index, &group->system);
       }
@@ -221,6 +231,10 @@ class Tracker {
     });
   }
 
+  bool has_a_core(size_t index) const {
+    return tracks_[index].core.radius < units_.length * origins_[index].half_mass_radius;
+  }
+
   // Such a satellite swings through the wider core for ages, so whether the two coincide in one step is chance. This
   // goes by what changes slowly or never.
   bool is_a_nucleus_in(size_t satellite, size_t host) const {
@@ -236,10 +250,9 @@ class Tracker {
   std::optional<size_t> merger_of(size_t index, std::span<const size_t> heavier, const Core& core) const {
     for (size_t rank = heavier.size(); rank-- > 0;) {
       const size_t other = heavier[rank];
-      const bool has_a_core = tracks_[other].core.radius < units_.length * origins_[other].half_mass_radius;
       const bool has_sunk = orbit_within(tracks_[index].core, tracks_[other].core) &&
                             !orbit_within(origins_[index].core, origins_[other].core);
-      if (!has_a_core || !(has_sunk || coincide(core, tracks_[other].core))) continue;
+      if (!has_a_core(other) || !(has_sunk || coincide(core, tracks_[other].core))) continue;
       if (!is_a_nucleus_in(std::min(index, other), std::max(index, other))) return other;
     }
     return std::nullopt;
@@ -304,11 +317,18 @@ std::map<size_t, Group> find_origins(Sampler& sampler, Origins& origins) {
   return alone;
 }
 
-Catalogue catalogue_from(const StepReader& reader, std::shared_ptr<const Origins> origins,
-                         std::vector<std::optional<Group>> groups) {
+Catalogue catalogue_from(const StepReader& reader, std::shared_ptr<const Origins> origins, std::vector<Fate> fates) {
   Catalogue catalogue{std::move(origins)};
-  for (size_t index = 0; index < groups.size(); ++index) {
-    if (groups[index]) catalogue.groups.emplace_back(std::move(*groups[index])).id = catalogue.origins->all[index].id;
+  const std::vector<Origin>& all = catalogue.origins->all;
+  for (size_t index = 0; index < fates.size(); ++index) {
+    if (fates[index].group || all[index].id == 0) continue;
+    std::optional<size_t> heir = fates[index].heir;
+    while (heir && !fates[*heir].group) heir = fates[*heir].heir;
+    catalogue.absent.push_back({all[index].id, fates[index].has_merged, heir ? all[*heir].id : 0});
+  }
+  std::ranges::sort(catalogue.absent, {}, &AbsentGroup::id);
+  for (size_t index = 0; index < fates.size(); ++index) {
+    if (fates[index].group) catalogue.groups.emplace_back(std::move(*fates[index].group)).id = all[index].id;
   }
   std::ranges::sort(catalogue.groups, {}, [](const Group& group) { return std::pair(-group.mass, group.id); });
   name_hosts(reader, catalogue.groups);
@@ -332,25 +352,25 @@ Catalogue make_first_catalogue(StepReader& reader, std::span<const IdRange> name
       std::make_shared<Origins>(Origins{reader.step(), find_sources(sampler, Labels(named, list_galaxies(sampler)))});
   spdlog::debug("A catalogue measures {} sources", origins->sources.all.size());
   std::map<size_t, Group> alone = find_origins(sampler, *origins);
-  std::vector<std::optional<Group>> groups =
+  std::vector<Fate> fates =
       Tracker(sampler, sampler, *origins, UnitChange(reader.run(), reader.units())).run(std::move(alone));
 
   // Systems that have merged in this step may be apart in another, so they get numbers too.
   std::vector<size_t> ranked;
-  for (size_t index = groups.size(); index-- > 0;) {
+  for (size_t index = fates.size(); index-- > 0;) {
     if (origins->all[index].bound_mass > 0) ranked.push_back(index);
   }
   std::ranges::stable_sort(ranked, std::greater(),
-                           [&](size_t index) { return groups[index] ? groups[index]->mass : 0; });
+                           [&](size_t index) { return fates[index].group ? fates[index].group->mass : 0; });
   for (size_t rank = 0; rank < ranked.size(); ++rank) origins->all[ranked[rank]].id = rank + 1;
-  return catalogue_from(reader, origins, std::move(groups));
+  return catalogue_from(reader, origins, std::move(fates));
 }
 
 Catalogue make_later_catalogue(StepReader& reader, StepReader& reference, std::shared_ptr<const Origins> origins) {
   Sampler now(reader, {}, kSampleOfAGroup), then(reference, {}, kSampleOfAGroup);
   const UnitChange units(reference.run(), reader.units());
-  std::vector<std::optional<Group>> groups = Tracker(now, then, *origins, units).run({});
-  return catalogue_from(reader, std::move(origins), std::move(groups));
+  std::vector<Fate> fates = Tracker(now, then, *origins, units).run({});
+  return catalogue_from(reader, std::move(origins), std::move(fates));
 }
 
 }  // namespace driftwell

@@ -8,7 +8,7 @@
 //  4. A system whose core coincides with a heavier one's, or has sunk to an orbit within it, has merged with it, and
 //     offers it all that it has. But a far denser satellite stays a system, as a nucleus, for as long as it is sharp.
 //  5. Stripping changes which is the heavier. So 3 and 4 are repeated in the order of the masses that they gave. A
-//     satellite also takes its host's place in that order if it holds more there than the host did.
+//     satellite also takes the place of a host whose core has dispersed, if it holds more there than the host did.
 //
 // A catalogue depends on its own step and the reference step alone, and not on the servers or the slices.
 #pragma once
@@ -48,10 +48,18 @@ struct Group {
   double half_mass_radius = 0;
 };
 
+// A system of the reference step that is no group in this one.
+struct AbsentGroup {
+  uint64_t id = 0;
+  bool has_merged = false;  // Otherwise its own gravity does not hold it, which a passing tide can cause too.
+  uint64_t heir = 0;        // The group that was first offered its particles, or 0.
+};
+
 // No particle is in two groups. Of those that could hold it, it is in the one with the fewest sources.
 struct Catalogue {
   std::shared_ptr<const Origins> origins;
-  std::vector<Group> groups;  // The heaviest first.
+  std::vector<Group> groups;        // The heaviest first.
+  std::vector<AbsentGroup> absent;  // By rising ID.
 
   // The other groups to whose members that one has no claim.
   std::vector<const System*> satellites_of(const Group& group) const;

@@ -34,7 +34,7 @@ uint64_t bytes_in(const Array& array) {
   return std::accumulate(array.shape.begin(), array.shape.end(), uint64_t{size_of(array.element)}, std::multiplies());
 }
 
-// What one pass through the rows finds.
+// What one pass through the rows finds. Arrays go by their names, since rows of an older release may lack some.
 struct Contents {
   struct Column {
     Array longest;                  // Without its values.
@@ -60,14 +60,16 @@ Contents read_contents(const pb::SeriesDefinition& series, RowFile& file, const 
     contents.rows.push_back(row);
     contents.steps.push_back(step.value);
     contents.times.push_back(values_of<double>(arrays, "time").at(0));
-    contents.columns.resize(std::max(contents.columns.size(), arrays.size()));
-    for (size_t index = 0; index < arrays.size(); ++index) {
-      const Array& array = arrays[index];
-      Contents::Column& column = contents.columns[index];
+    for (const Array& array : arrays) {
+      const auto known = std::ranges::find(contents.columns, array.name,
+                                           [](const Contents::Column& column) { return column.longest.name; });
+      Contents::Column& column = known != contents.columns.end() ? *known : contents.columns.emplace_back();
       column.longest = {array.name, array.element, std::max(column.longest.shape, array.shape)};
-      column.lengths.push_back(array.shape.empty() ? 1 : array.shape.front());
+      column.lengths.resize(contents.rows.size());
+      if (!array.shape.empty()) column.lengths.back() = array.shape.front();
     }
   }
+  for (Contents::Column& column : contents.columns) column.lengths.resize(contents.rows.size());
   return contents;
 }
 
@@ -105,7 +107,8 @@ Array stacked(const std::shared_ptr<const Contents>& contents, const std::shared
       const std::vector<Array> arrays =
           unpack_row(share(file->read(contents->rows[i])), standing_of(doubts, step, step));
       const size_t end = piece.size() + row_bytes;
-      if (index < arrays.size()) arrays[index].emit([&](ByteView bytes) { piece += bytes; });
+      const auto array = std::ranges::find(arrays, contents->columns[index].longest.name, &Array::name);
+      if (array != arrays.end()) array->emit([&](ByteView bytes) { piece += bytes; });
       while (contents->columns[index].longest.element == Element::float64 && piece.size() < end)
         piece += bytes_of(undefined);
       piece.resize(end);

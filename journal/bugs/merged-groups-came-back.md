@@ -1,4 +1,4 @@
-# A group that has merged can come back, and the pair's ID can flip (open)
+# A group that had merged could come back, and the pair's ID could flip
 
 **Found by.** An independent tester (a model).
 
@@ -23,7 +23,11 @@ Which of the two is the heavier is decided anew too.
 
 Both are still limits on noisy figures, so a pair that lingers at one can cross it twice.
 
-**What is left.** In the first seed of the three spheres, the second is missing in steps 26, 30 and 31, and the third then has its mass. We guess that what is left of the second is bound only with the third's help, so that it dissolves in some steps.
-Our first guess was that the third took its host's place by merging, but forbidding that changed nothing. To follow either, select its galaxy or its IDs in `bound` or `centres`.
+**The third cause.** In the first seed of the three spheres, the second was still missing in steps 26, 30 and 31, and the third then had its mass. We guessed that it had dissolved, but it held 340 to 500 particles there, and the third under 100.
+The third had taken its place by the rule for torn-up hosts. That compared what the satellite binds, with its own particles, against what the host binds without them, so a nucleus won by chance. Now only a host whose core has dispersed can lose its place.
 
-**The tests.** `tests/cluster/test_merged_groups.py` has what is mended, and `tests/known_issues/test_satellites_in_a_core.py` what is left.
+**What cannot be mended.** In 24 seeds of 35 steps each, the second came back in five before, and in three now. The third does in four, as before. In every case that we traced, the group had not merged: it was not self-bound in that step, as when a tide had raised the speeds in its core by a third.
+That is true of the step, and a catalogue that depends on two steps cannot know what comes next. Unbinding a host with the gravity of its nucleus would not help: it would then live until it merges into the main host, and that verdict wavers in four of the 24.
+So `groups` now says which systems are absent, whether they have merged, and who was offered their particles. P280 no longer says that dissolving is final.
+
+**The tests** are in `tests/cluster/test_merged_groups.py`.
