@@ -691,3 +691,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
 - The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. **Stricter.**
 - A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
+- The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bugs/merged-groups-came-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **Awaiting review.**

@@ -30,3 +30,27 @@ def test_like_galaxies_merge_once(seed: int, mass: float, scale: float, x: float
                  "--steps", 22, "--keep-every", 1, "--physics-version", 11)
     counts = [len(run.wait(step).groups().ids) for step in range(8, 23)]
     assert counts[0] == 2 and counts[-1] == 1 and counts == sorted(counts, reverse=True)
+
+
+def three_spheres(start_pool: Callable[..., Any], folder: Path, seed: int) -> list[Any]:
+    """The catalogues of steps 24 to 32. The third sphere settles in the second, and both sink into the first."""
+    rng = np.random.default_rng(seed)
+    spheres = [sphere(rng, 3000, 1, 1), sphere(rng, 1000, 0.2, 0.5, 5, (0, 0.3, 0)),
+               sphere(rng, 400, 0.02, 0.1, 6, (0, 0.3, 0.35))]
+    run = run_of(start_pool, folder, spheres, True, "--softening", 0.04, "--dt", 0.025, "--substeps", 40,
+                 "--steps", 32, "--keep-every", 1, "--physics-version", 11)
+    return [run.wait(step).groups() for step in range(24, 33)]
+
+
+def test_a_nucleus_does_not_take_the_place_of_a_living_host(start_pool: Callable[..., Any], tmp_path: Path) -> None:
+    listed = [set(groups.ids.tolist()) for groups in three_spheres(start_pool, tmp_path, 1)]
+    assert listed[0] == {1, 2, 3}
+    assert all(later <= earlier for earlier, later in zip(listed, listed[1:])), listed
+
+
+def test_the_catalogue_says_why_a_system_is_absent(start_pool: Callable[..., Any], tmp_path: Path) -> None:
+    """The second sphere is first held only by the third, and then merges into the first."""
+    catalogues = three_spheres(start_pool, tmp_path, 2)
+    assert all(sorted([*groups.ids, *groups.absent_ids]) == [1, 2, 3] for groups in catalogues)
+    absent = [list(zip(groups.absent_ids, groups.absent_merged, groups.absent_heirs)) for groups in catalogues]
+    assert absent[0] == [] and absent[2] == [(2, 0, 3)] and absent[-1] == [(2, 1, 1)]
