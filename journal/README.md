@@ -156,6 +156,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
+- [Shapes, bars and orbits](shapes-bars-and-orbits.md): the iterated tensor and the pattern speed as plain reductions, and the evolving potential.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.

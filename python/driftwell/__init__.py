@@ -9,10 +9,11 @@
 
 from .answers import Answer, Picture
 from .errors import BadRequest, DoubtWarning, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
+from .potential import EvolvingPotential
 from .run import Run, connect
 from .series import Series
 from .step import Step
 from .submitting import submit
 
-__all__ = ["connect", "submit", "Run", "Step", "Series", "Answer", "Picture", "DoubtWarning",
+__all__ = ["connect", "submit", "Run", "Step", "Series", "Answer", "Picture", "EvolvingPotential", "DoubtWarning",
            "DriftwellError", "BadRequest", "NotAllowed", "NotFound", "StepGone", "Unavailable"]

@@ -169,7 +169,8 @@ class Run(Step):
         wait: with False, this returns a Series at once, whose `result()` gives the rest.
 
         Returns an Answer with `steps` and `times`, in which every array has the step as its first index. For "groups"
-        the second index goes with `ids`. "picture" gives a list of Pictures."""
+        the second index goes with `ids`. "picture" gives a list of Pictures. The answer for "expansion" has
+        `to_potential()`, which gives an EvolvingPotential."""
         if isinstance(follow, dict):
             follow = [f"{kind}:{number}" for kind, number in follow.items()]
         if isinstance(parameters.get("cut"), dict):

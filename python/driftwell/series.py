@@ -11,12 +11,14 @@ import numpy as np
 
 from .answers import Answer, Picture
 from .errors import DriftwellError
+from .potential import Expansions
 from .servers import NotWholeYet, RunRoutes
-from .units import ANGLES, DIMENSIONS, NUMBER, Units, dimensions_of
+from .units import ANGLES, DIMENSIONS, MASS, NUMBER, Units, dimensions_of
 
 FIRST_POLL_S, LONGEST_POLL_S = 0.05, 1.0
 UNITS = "unit_length_cm", "unit_mass_g", "unit_velocity_cm_s"
-OF_EACH_GROUP = "hosts", "counts", "masses", "type_masses", "centres", "velocities", "half_mass_radii", "sampled"
+OF_EACH_GROUP = ("hosts", "counts", "masses", "type_masses", "centres", "velocities", "half_mass_radii", "sampled",
+                 "m200", "vmax", "vmax_radii")
 
 Arrays = dict[str, Any]
 Rows = Union[Answer, list[Picture]]
@@ -64,11 +66,16 @@ class Series:
             arrays = _load(file)
         if self.parameters.get("format") == "png":
             return _pictures(arrays, self.query, self.parameters)
+        units = _last_units(arrays)
         answer = _in_last_units(arrays, dimensions_of(self.query, self.parameters))
         if len(answer["steps"]) and self.query == "tracks":
             answer.update(ids=answer.ids[0], coordinates=answer.coordinates[:, 0], velocities=answer.velocities[:, 0])
         if len(answer["steps"]) and self.query == "groups":
             _align_groups(answer)
+        if self.query == "expansion":
+            status = io.BytesIO()
+            self._servers.fetch(status, "status")
+            return Expansions(answer, self.parameters, units, json.load(status)["run"])
         return answer
 
 
@@ -97,8 +104,13 @@ def _pictures(arrays: Arrays, query: str, parameters: dict[str, Any]) -> list[Pi
             for row, step in enumerate(arrays["steps"])]
 
 
+def _last_units(arrays: Arrays) -> Units:
+    return Units(*(float(arrays.get(name, [1])[-1]) for name in UNITS))
+
+
 def _in_last_units(arrays: Arrays, own_dimensions: dict[str, Any]) -> Any:
     """The early steps of a branch may have their parent's units."""
+    units = _last_units(arrays)
     sizes = [arrays.pop(name, np.ones(1)) for name in UNITS]
     known: dict[str, Any] = {**DIMENSIONS, **ANGLES, **own_dimensions}
     dimensions = {name: known.get(name, NUMBER) for name in arrays}
@@ -107,7 +119,6 @@ def _in_last_units(arrays: Arrays, own_dimensions: dict[str, Any]) -> Any:
             factors = math.prod((size / size[-1]) ** power for size, power in zip(sizes, powers))
             if np.any(factors != 1):
                 arrays[name] = (arrays[name].T * factors).T
-    units = Units(*(float(size[-1]) for size in sizes))
     return Answer(arrays, {name: units.name(powers) for name, powers in dimensions.items()})
 
 
@@ -115,9 +126,9 @@ def _align_groups(arrays: Arrays) -> None:
     """Gives each ID one column. Where a group is absent, its masses and counts are 0 and the rest is NaN."""
     rows, places = np.nonzero(arrays["ids"])
     ids, columns = np.unique(arrays["ids"][rows, places], return_inverse=True)
-    for name in OF_EACH_GROUP:
+    for name in filter(arrays.__contains__, OF_EACH_GROUP):  # Rows of older releases lack some.
         old = arrays[name]
-        absent = np.nan if old.dtype.kind == "f" and "masses" not in name else 0
+        absent = np.nan if old.dtype.kind == "f" and DIMENSIONS.get(name) != MASS else 0
         arrays[name] = np.full((len(old), len(ids), *old.shape[2:]), absent, old.dtype)
         arrays[name][rows, columns] = old[rows, places]
     arrays["ids"] = ids

@@ -9,7 +9,7 @@ import threading
 import time
 import weakref
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Optional
 
 import numpy as np
 
@@ -203,6 +203,17 @@ class Step:
         return self._arrays("/profile", dict(selection, centre=centre, rmax=rmax, rmin=rmin, bins=bins, scale=scale,
                                              kinematics=kinematics, velocity=velocity))
 
+    def shape(self, centre: Any, rmax: float, rmin: Optional[float] = None, bins: int = 8, scale: str = "log",
+              **selection: Any) -> Answer:
+        """The `axis_ratios` b/a and c/a of ellipsoidal shells, whose long axes reach to the `edges`. `axes` is indexed
+        [shell, axis, xyz], with the long axis first. It also has `count`, `mass` and `converged`."""
+        return self._arrays("/shape", dict(selection, centre=centre, rmax=rmax, rmin=rmin, bins=bins, scale=scale))
+
+    def pattern_speed(self, centre: Any, rmax: float, rmin: float = 0, m: int = 2, **selection: Any) -> Answer:
+        """A bar's `pattern_speed`, its `angle` in radians and its `amplitude`, between two cylindrical radii, in the
+        frame of `centre`, `velocity` and `pole`. For another pattern, `m` is the number of its arms."""
+        return self._arrays("/pattern-speed", dict(selection, centre=centre, rmax=rmax, rmin=rmin, m=m))
+
     def histogram(self, x, xrange, y=None, yrange=None, **options):
         """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` name quantities. Also takes
         xbins, ybins, xscale="log", yscale, mean, centre, velocity and pole."""
@@ -241,13 +252,16 @@ class Step:
         bound ones. A system below `resolution_count` particles, or `resolution_mass`, may have been missed."""
         return self._arrays("/bound", dict(selection, count=count, members=members))
 
-    def groups(self, min_count: int = 50, since: Any = None, sources: Any = None) -> Answer:
+    def groups(self, min_count: int = 50, since: Any = None, sources: Any = None,
+               hubble: Optional[float] = None) -> Answer:
         """The catalogue of self-bound systems, heaviest first: their `ids`, `hosts`, `counts`, `masses`, `type_masses`,
         `centres`, `velocities` and `half_mass_radii`. Each is what is left of a galaxy, of a clump of the step `since`
         (by default the run's first), or of one of `sources`, which are ranges of IDs such as [(1, 500), (501, 900)].
         A system has the same ID in every step: its rank by mass in the step `since`. `absent_ids` are those that are no
-        group in this step, `absent_merged` says which have merged, and `absent_heirs` who was offered their particles."""
-        return self._arrays("/groups", dict(min_count=min_count, since=since, sources=sources))
+        group in this step, `absent_merged` says which have merged, and `absent_heirs` who was offered their particles.
+
+        `m200`, `vmax` and `vmax_radii` go by each group's own members. `hubble` is in km/s/Mpc, and 70 by default."""
+        return self._arrays("/groups", dict(min_count=min_count, since=since, sources=sources, hubble=hubble))
 
     def nearest(self, centre, count=1, **selection):
         """The `count` particles nearest to `centre`, nearest first, with their `distances`."""

@@ -23,8 +23,8 @@ namespace fs = std::filesystem;
 const std::set<std::string> kAboutTheRun{"status",    "history", "steps",        "tracks",
                                          "snapshots", "series",  "delete-series"};
 const std::set<std::string> kAboutAStep{
-    "particles", "sums",        "profile", "histogram", "projection",     "centres", "pin",       "unpin",
-    "replay",    "force-check", "bound",   "nearest",   "rotation-curve", "field",   "expansion", "groups"};
+    "particles",   "sums",  "profile", "histogram",      "projection", "centres",   "pin",    "unpin", "replay",
+    "force-check", "bound", "nearest", "rotation-curve", "field",      "expansion", "groups", "shape", "pattern-speed"};
 
 // A name with any other ending promises no format, and gets the query's usual one.
 const std::set<std::string> kForeignFormats{".csv",     ".tsv", ".ecsv", ".xls",  ".xlsx", ".xml",   ".yaml",

@@ -299,6 +299,8 @@ std::vector<Route> QueryService::routes() {
   add_question("profile", ask_profile);
   add_question("histogram", ask_histogram);
   add_question("projection", ask_projection);
+  add_question("shape", ask_shape);
+  add_question("pattern-speed", ask_pattern_speed);
   add_question("centres", ask_centres);
   add_question("bound", ask_bound);
   add(

@@ -100,7 +100,7 @@ def test_heavy_particles_that_overfill_one_model(start_pool: Any, tmp_path: Path
 
 def test_an_answer_says_how_deep_a_well_of_the_crowd_it_can_lack(start_pool: Any, tmp_path: Path) -> None:
     rng = np.random.default_rng(8)
-    snapshot = with_retinue(rng, blob(rng, 150_000))
+    snapshot = with_retinue(rng, blob(rng, 75_000, 50)) + blob(rng, 75_000, 50)
     flags = "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 0.01, 1e-9).flags(), "--steps", 0
     pool = start_pool(*flags, "--stay", "--servers", 2)
     driftwell("evolve", *flags, "--forces", "--threads", 2, "--out", tmp_path / "true.hdf5")

@@ -250,7 +250,7 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
     paths = json.loads(fetch(pool, "openapi.json").body)["paths"]
     needed = {"profile": dict(rmax=1), "histogram": dict(x="r", xrange=[0, 1], y="r", yrange=[0, 1], format="png"),
               "tracks": dict(ids=1), "rotation-curve": dict(rmax=1), "field": dict(points=[1, 2, 3]),
-              "expansion": dict(scale=1)}
+              "expansion": dict(scale=1), "shape": dict(rmax=1), "pattern-speed": dict(rmax=1)}
     series = json.loads(pool.request("/v1/series?query=sums&to=0", method="POST").body)["id"]
     for path, methods in paths.items():
         if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
@@ -268,7 +268,7 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
 def test_openapi_lists_the_parameters_that_each_query_takes(pool):
     document = json.loads(fetch(pool, "openapi.json").body)
     needed = {"profile": "rmax=1&", "rotation-curve": "rmax=1&", "histogram": "x=r&xrange=0,1&y=r&yrange=0,1&",
-              "field": "points=1,2,3&", "expansion": "scale=1&"}
+              "field": "points=1,2,3&", "expansion": "scale=1&", "shape": "rmax=1&", "pattern-speed": "rmax=1&"}
     for path, methods in document["paths"].items():
         common = methods.pop("parameters", [])
         for method, operation in methods.items():

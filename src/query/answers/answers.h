@@ -95,6 +95,8 @@ Answerer ask_sums(Parameters& parameters);
 Answerer ask_profile(Parameters& parameters);
 Answerer ask_histogram(Parameters& parameters);
 Answerer ask_projection(Parameters& parameters);
+Answerer ask_shape(Parameters& parameters);
+Answerer ask_pattern_speed(Parameters& parameters);
 
 Answerer ask_centres(Parameters& parameters);
 constexpr uint64_t kDefaultBoundSample = 30'000;  // Gives the mass to about 1%, and a round takes about 10 ms.

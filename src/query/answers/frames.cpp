@@ -120,6 +120,28 @@ pb::Binning read_frame(Parameters& parameters) {
   return binning;
 }
 
+double read_rmin(Parameters& parameters, double usual) {
+  const std::vector<double> given = parameters.numbers("rmin", "NUMBER");
+  if (!given.empty() && given[0] < 0) throw HttpError(400, "rmin is negative");
+  return given.empty() ? usual : given[0];
+}
+
+pb::Binning::Axis read_radii(Parameters& parameters, uint64_t usual_bins, uint64_t most_bins) {
+  const auto outer = parameters.positive("rmax");
+  if (!outer) throw HttpError(400, "give the profile's outer radius as rmax, and its centre as centre=x,y,z");
+  const bool logarithmic = parameters.choice("scale", {"log", "linear"}) == "log";
+  const double inner = read_rmin(parameters, logarithmic ? *outer / 100 : 0);
+  const uint64_t bins = parameters.whole("bins", 1, most_bins).value_or(usual_bins);
+  return make_axis(pb::QUANTITY_R, bins, inner, *outer, logarithmic);
+}
+
+void confine_to_radii(pb::Selection& selection, const pb::Binning& binning) {
+  const double outer = binning.axes(0).high();
+  const bool is_cylinder = binning.axes(0).quantity() == pb::QUANTITY_CYLINDRICAL_R;
+  if (!selection.box().empty() || (is_cylinder && ReferenceFrame::of(binning).is_rotated)) return;
+  confine(selection, binning, {outer, outer, is_cylinder ? INFINITY : outer});
+}
+
 void read_cuts(Parameters& parameters, pb::Selection& selection) {
   const std::vector<std::string> cuts = parameters.words("cut");
   if (cuts.empty()) {

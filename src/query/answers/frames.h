@@ -28,6 +28,13 @@ pb::Orientation read_orientation(Parameters& parameters);
 // A Binning with no axes or sums yet, in the frame of `centre`, `velocity` and `pole`.
 pb::Binning read_frame(Parameters& parameters);
 
+// `rmin`, or else the usual value.
+double read_rmin(Parameters& parameters, double usual);
+// Bins in r, from `rmin`, `rmax`, `scale` and `bins`.
+pb::Binning::Axis read_radii(Parameters& parameters, uint64_t usual_bins, uint64_t most_bins);
+// Leaves far slices alone, if the binning's one axis is r or R.
+void confine_to_radii(pb::Selection& selection, const pb::Binning& binning);
+
 // Adds the parameter `cut`, and the frame to which it refers, to a selection. A query that uses a frame itself must
 // read it before its selection.
 void read_cuts(Parameters& parameters, pb::Selection& selection);

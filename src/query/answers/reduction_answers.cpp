@@ -115,16 +115,10 @@ Answerer ask_sums(Parameters& parameters) {
 
 Answerer ask_profile(Parameters& parameters) {
   pb::Binning binning = start_binning(parameters);
-  const auto outer = parameters.positive("rmax");
-  if (!outer) throw HttpError(400, "give the profile's outer radius as rmax, and its centre as centre=x,y,z");
-  const bool logarithmic = parameters.choice("scale", {"log", "linear"}) == "log";
-  const std::vector<double> given = parameters.numbers("rmin", "NUMBER");
-  const double inner = given.empty() ? (logarithmic ? *outer / 100 : 0) : given[0];
-  if (inner < 0) throw HttpError(400, "rmin is negative");
-  const uint64_t bins = parameters.whole("bins", 1, kMaxProfileBins).value_or(32);
+  pb::Binning::Axis& radii = *binning.add_axes() = read_radii(parameters, 32, kMaxProfileBins);
+  const uint64_t bins = radii.bins();
   const bool rings = parameters.choice("geometry", {"spherical", "cylindrical"}) == "cylindrical";
-  *binning.add_axes() =
-      make_axis(rings ? pb::QUANTITY_CYLINDRICAL_R : pb::QUANTITY_R, bins, inner, *outer, logarithmic);
+  if (rings) radii.set_quantity(pb::QUANTITY_CYLINDRICAL_R);
 
   // Off by default, since densities need no velocities. Turn it on to get mean velocities and dispersions from the same
   // scan, which then takes 31 ms for two million particles. The gain was not measured. See
@@ -145,9 +139,7 @@ Answerer ask_profile(Parameters& parameters) {
   }
 
   pb::Selection selection = parameters.selection();
-  const bool is_tilted_cylinder = rings && ReferenceFrame::of(binning).is_rotated;
-  if (selection.box().empty() && !is_tilted_cylinder)
-    confine(selection, binning, {*outer, *outer, rings ? INFINITY : *outer});
+  confine_to_radii(selection, binning);
 
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);

@@ -148,6 +148,8 @@ class StepReader {
   Sums bin(const pb::Selection& selection, const pb::Binning& binning);
   // Several reductions at the same time. Each binning goes with the selection at its index.
   std::vector<Sums> bin_each(std::span<const pb::Selection> selections, std::span<const pb::Binning> binnings);
+  // That 400 is not thrown by the methods for several selections. Call this if they have found nothing.
+  void check_galaxy_exists(const pb::Selection& selection);
   std::array<uint64_t, kTypes> count_types(const pb::Selection& selection = {});
   // query/holder/census.h says what the sums are.
   Sums take_census(const pb::Selection& selection, const pb::Census& census);
@@ -175,7 +177,6 @@ class StepReader {
   static pb::QueryTask field_task(Particles targets, pb::FieldAt::Method method);
   void complete(pb::QueryTask& task);
   std::vector<pb::Part> touched_by(const pb::Selection& selection);
-  void check_galaxy_exists(const pb::Selection& selection);
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
   Sums add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const;
   ScanRequest request_for(pb::QueryTask task, std::vector<pb::Part> parts) const;

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kGroupsLast = 1h;
 constexpr Duration kMembersLast = 5min;
-constexpr size_t kBytesOfASystem = 7000, kBytesOfABlock = 64;
+constexpr size_t kBytesOfASystem = 9000, kBytesOfABlock = 64;
 constexpr uint64_t kMemoBytes = 48 << 20, kLimitOverMemo = 32;
 constexpr double kMaxSearches = 4;
 // Every server that is scanned gets a selection's sets, at 15 bytes a block.

@@ -11,16 +11,6 @@ namespace {
 
 using Origin = Origins::Origin;
 
-double half_mass_radius(const Physics& physics, const Particles& members, const Vector& centre) {
-  const double mass = mass_of(members);
-  double within = 0;
-  for (const Body& body : nearest_of(bodies_of(physics, members), centre, members.size())) {
-    within += body.mass;
-    if (within >= mass / 2) return distance(body.position, centre);
-  }
-  return 0;
-}
-
 // Empty if nothing stays bound.
 std::optional<Group> group_from(Measurer& measurer, const StepReader& reader, const Measurement& measurement,
                                 const Remnant& remnant) {
@@ -34,7 +24,7 @@ std::optional<Group> group_from(Measurer& measurer, const StepReader& reader, co
   }
   group.place = measurer.locate(measurement.own_source, members, remnant.nucleus);
   reader.compute(kItemsInAPass * members.size(), [&] {
-    group.half_mass_radius = half_mass_radius(reader.physics(), members.particles, group.place.middle.position);
+    group.profile = {reader.physics().G, bodies_of(reader.physics(), members.particles), group.place.middle.position};
   });
   return group;
 }
@@ -47,7 +37,8 @@ void name_hosts(const StepReader& reader, std::vector<Group>& groups) {
       Group& group = groups[rank];
       std::multimap<double, const Group*, std::greater<>> by_tide;
       for (const Group& host : std::span(groups).first(rank)) {
-        const double apart = distance(host.place.middle.position, group.place.middle.position) + host.half_mass_radius;
+        const double apart =
+            distance(host.place.middle.position, group.place.middle.position) + host.profile.half_mass_radius();
         by_tide.emplace(host.mass / (apart * apart * apart), &host);
       }
       const auto host = std::ranges::find_if(by_tide, [&](const auto& other) {
@@ -299,7 +290,7 @@ std::map<size_t, Group> find_origins(Sampler& sampler, Origins& origins) {
     Origin origin{.source = source, .source_mass = remnant.source_mass};
     if (std::optional<Group> group = group_from(measurer, sampler.reader(), measurement, remnant)) {
       origin.bound_mass = group->mass;
-      origin.half_mass_radius = group->half_mass_radius;
+      origin.half_mass_radius = group->profile.half_mass_radius();
       origin.core = group->system.core;
       origin.core_ids = group->system.core_ids;
       alone.emplace(source, std::move(*group));

@@ -13,6 +13,7 @@
 // A catalogue depends on its own step and the reference step alone, and not on the servers or the slices.
 #pragma once
 
+#include "dynamics/systems/mass_profile.h"
 #include "query/groups/measurer.h"
 
 namespace driftwell {
@@ -45,7 +46,7 @@ struct Group {
   double mass = 0;
   std::array<double, kTypes> type_masses{};
   Place place;
-  double half_mass_radius = 0;
+  MassProfile profile;  // Of its members, about that place.
 };
 
 // A system of the reference step that is no group in this one.

@@ -28,6 +28,8 @@ const std::vector<Query>& queries() {
                                       {"profile", ask_profile, whole, one},
                                       {"histogram", ask_histogram, whole, one},
                                       {"projection", ask_projection, whole, one},
+                                      {"shape", ask_shape, whole, several},
+                                      {"pattern-speed", ask_pattern_speed, whole, one},
                                       {"tracks", ask_track_points, none, one},
                                       {"centres", ask_centres, none, several},
                                       {"bound", ask_bound, none, several},
@@ -268,6 +270,9 @@ uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
   } else if (query == "profile") {
     cells = number("bins", 32);
     columns = 7 + means + 2 * number("fourier", 0);
+  } else if (query == "shape") {
+    cells = number("bins", 8);
+    columns = 15;
   } else if (query == "tracks") {
     cells = parameters.ids().size();
     columns = 7;
