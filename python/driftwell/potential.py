@@ -36,7 +36,8 @@ def _depth(cos: Array, sin: Array, points: Array) -> Array:
         earlier, legendre = 0, (-1) ** m * math.prod(range(1, 2 * m, 2))
         for degree in range(m, len(degrees)):
             norm = math.sqrt((2 * degree + 1) * math.factorial(degree - m) / math.factorial(degree + m))
-            depth = depth + (norm if m else norm / 2) * legendre * (of_cos[degree, m] * cos_m + of_sin[degree, m] * sin_m)
+            around = of_cos[degree, m] * cos_m + of_sin[degree, m] * sin_m
+            depth = depth + (norm if m else norm / 2) * legendre * around
             earlier, legendre = legendre, ((2 * degree + 1) * z * legendre - (degree + m) * earlier) / (degree + 1 - m)
         cos_m, sin_m = cos_m * x - sin_m * y, sin_m * x + cos_m * y
     return depth
@@ -180,8 +181,8 @@ class Expansions(Answer):
         if len(self.times) < 2:
             raise BadRequest("an evolving potential needs a series of at least two steps")
         if self._run["external"] and external is None:
-            raise BadRequest(f"the run has external potentials ({', '.join(self._run['external'])}), which no expansion "
-                             "holds; give their acceleration as external=lambda points, time: ...")
+            raise BadRequest(f"the run has external potentials ({', '.join(self._run['external'])}), which no "
+                             "expansion holds; give their acceleration as external=lambda points, time: ...")
 
         def vector(name: str, usual: str) -> Array:
             return np.array(self._parameters.get(name, usual).split(","), np.float64)

@@ -28,15 +28,15 @@ def run(tmp_path_factory: Any) -> Iterator[Any]:
     tracers = Snapshot.of(radii[:, None] * outward, (radii / (1 + radii**2) ** 0.75)[:, None] * around, 0, TRACER)
     world = host + tracers + Snapshot.of(x + (-7, 5, 0), v + (0.7, 0, 0), m)
     world.id[:] = np.arange(1, len(world) + 1) + (np.repeat([1, 2], [30_100, 6000]) << 40)
-    with Pool(folder / "run", "--ic", write_hdf5(folder / "ic.hdf5", world), "--G", 1, "--softening", 0.05, "--dt", 0.05,
-              "--substeps", 10, "--steps", STEPS, "--keep-every", 1, "--servers", 2, "--stay") as pool:
+    with Pool(folder / "run", "--ic", write_hdf5(folder / "ic.hdf5", world), "--G", 1, "--softening", 0.05,
+              "--dt", 0.05, "--substeps", 10, "--steps", STEPS, "--keep-every", 1, "--servers", 2, "--stay") as pool:
         yield run_of(pool)
 
 
 @pytest.fixture(scope="module")
 def galaxies(run: Any) -> list[Any]:
-    return [run.series("expansion", follow={"galaxy": number}, galaxy=number, scale=scale, nmax=8, lmax=4).to_potential()
-            for number, scale in ((1, 1.5), (2, 0.5))]
+    return [run.series("expansion", follow={"galaxy": number}, galaxy=number, scale=scale, nmax=8,
+                       lmax=4).to_potential() for number, scale in ((1, 1.5), (2, 0.5))]
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +64,8 @@ def test_the_frame_accelerates(galaxies: list[Any], tracks: Any) -> None:
     centres, velocities = (np.array([frame[name] for frame in frames])[:, None] for name in ("centre", "velocity"))
     assert np.linalg.norm(centres[-1]) > 0.5 and frames[0].units["velocity"] == tracks.units["velocities"]
     inertial = both.orbits(tracks.coordinates[0], tracks.velocities[0], times)
-    relative = both.orbits(tracks.coordinates[0] - centres[0], tracks.velocities[0] - velocities[0], times, in_frame=True)
+    relative = both.orbits(tracks.coordinates[0] - centres[0], tracks.velocities[0] - velocities[0], times,
+                           in_frame=True)
     assert relative.coordinates + centres == pytest.approx(inertial.coordinates, abs=1e-9)
 
     # The field in the frame, with the frame's own acceleration, is the second derivative of such an orbit.
@@ -85,7 +86,8 @@ def test_at_a_step_it_is_galpys_potential(run: Any) -> None:
     points = np.random.default_rng(4).normal(0, 3, (20, 3))
     found = rows.to_potential().field(points + options["centre"], rows.times[1])
     places = [dict(R=np.hypot(x, y), z=z, phi=np.arctan2(y, x), use_physical=False) for x, y, z in points]
-    assert found.potential == pytest.approx([galpy(place.pop("R"), place.pop("z"), **place) for place in map(dict, places)])
+    assert found.potential == pytest.approx([galpy(place.pop("R"), place.pop("z"), **place)
+                                             for place in map(dict, places)])
     assert found.acceleration[:, 2] == pytest.approx([galpy.zforce(place.pop("R"), place.pop("z"), **place)
                                                       for place in places])
     turned = run.series("expansion", first=19, last=20, pole=(1, -2, 0.5), **options).to_potential()
@@ -100,7 +102,8 @@ def test_what_it_cannot_know_is_refused(run: Any, galaxies: list[Any], start_poo
     with pytest.raises(driftwell.BadRequest, match="two steps"):
         run.series("expansion", last=0, scale=1).to_potential()
 
-    other = run_of(start_pool("--ic", "plummer:n=1000", "--external", "plummer:mass=5,scale=30", "--steps", 1, "--stay"))
+    other = run_of(start_pool("--ic", "plummer:n=1000", "--external", "plummer:mass=5,scale=30", "--steps", 1,
+                              "--stay"))
     rows = other.series("expansion", scale=1)
     with pytest.raises(driftwell.BadRequest, match="external potentials"):
         rows.to_potential()

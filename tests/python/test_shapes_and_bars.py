@@ -96,7 +96,8 @@ def test_any_pool_and_the_command_line_give_the_same_bits(pool: Any, flags: tupl
 
 
 @pytest.mark.parametrize("query, words", [
-    ("shape", "rmax"), ("shape?rmax=1&bins=33", "32"), ("shape?rmax=1&rmin=2", "rise"), ("shape?rmax=1&galaxy=9", "galaxy"),
+    ("shape", "rmax"), ("shape?rmax=1&bins=33", "32"), ("shape?rmax=1&rmin=2", "rise"),
+    ("shape?rmax=1&galaxy=9", "galaxy"),
     ("pattern-speed", "rmax"), ("pattern-speed?rmax=1&m=0", "m"), ("pattern-speed?rmax=1&rmin=-1", "negative"),
     ("groups?hubble=0", "hubble")])
 def test_senseless_requests_are_refused(query: str, words: str, pool: Any) -> None:
@@ -106,8 +107,8 @@ def test_senseless_requests_are_refused(query: str, words: str, pool: Any) -> No
 
 def test_series_follow_a_bar_that_forms_in_a_moving_disc(start_pool: Callable[..., Any]) -> None:
     """The disc is too cold and too heavy to stay round."""
-    run = run_of(start_pool("--ic", "encounter:galaxies=1,n=2e4,1.halo_mass=30,1.bulge_mass=0.3,x=40,vy=100", "--dt", 0.001,
-                            "--substeps", 2, "--steps", 250, "--servers", 2, "--stay"))
+    run = run_of(start_pool("--ic", "encounter:galaxies=1,n=2e4,1.halo_mass=30,1.bulge_mass=0.3,x=40,vy=100",
+                            "--dt", 0.001, "--substeps", 2, "--steps", 250, "--servers", 2, "--stay"))
     rows = dict(first=244, last=250, follow={"galaxy": 1}, types=[2], rmax=5)
     bars = run.series("pattern_speed", **rows)
     assert bars.amplitude.min() > 0.15
@@ -142,7 +143,8 @@ def test_m200_and_vmax_of_plummer_spheres(count: int, start_pool: Callable[..., 
     for hubble in 70, 300:
         # The mean density within r is that of the whole mass in a sphere of the radius hypot(r, scale).
         hypot = (G * untruncated / (100 * (hubble / 1000) ** 2)) ** (1 / 3)
-        assert step.groups(hubble=hubble).m200 == pytest.approx(untruncated * (1 - (scales / hypot) ** 2) ** 1.5, rel=0.04)
+        within = untruncated * (1 - (scales / hypot) ** 2) ** 1.5
+        assert step.groups(hubble=hubble).m200 == pytest.approx(within, rel=0.04)
     assert step.groups(hubble=1).m200 == pytest.approx(groups.masses) and not step.groups(hubble=1e7).m200.any()
     assert (groups.units["m200"], groups.units["vmax"], groups.units["vmax_radii"]) == ("1e10*Msun", "km/s", "kpc")
     assert np.array_equal(run.series("groups").vmax[1], groups.vmax)
