@@ -325,8 +325,9 @@ void give_model(pb::QueryTask& task, const pb::MassModel& model) {
 
 // Whatever its cuts on the potential say.
 bool may_select_any(StepReader& reader, pb::Selection selection) {
-  const auto gone = std::ranges::remove_if(*selection.mutable_cuts(), needs_mass_model, &pb::Selection::Cut::quantity);
-  selection.mutable_cuts()->erase(gone.begin(), gone.end());
+  const auto needs_it = [](const pb::Selection::Cut& cut) { return needs_mass_model(cut.quantity()); };
+  auto& cuts = *selection.mutable_cuts();
+  cuts.erase(std::remove_if(cuts.begin(), cuts.end(), needs_it), cuts.end());
   selection.clear_galaxy();
   return std::ranges::any_of(reader.count_types(selection), [](uint64_t count) { return count > 0; });
 }
