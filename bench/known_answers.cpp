@@ -14,7 +14,7 @@ int main() {
     const std::unique_ptr<Model> model = Model::parse(with_newest_version(ic));
     const Physics physics = model->physics();
     Particles particles;
-    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, particles);
+    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics, block, particles);
     fmt::print("{}, step 0: {}\n", ic, tally(particles).state.hex());
     SerialRun run(physics, std::move(particles));
     for (int step = 1; step <= 3; ++step) {

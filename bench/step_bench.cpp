@@ -20,7 +20,7 @@ int main(int argc, char** argv) {
     if (argc > 3 && softening > 0) softening = std::stod(argv[3]);
   }
   Particles particles;
-  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, particles);
+  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics, block, particles);
   SerialRun run(physics, std::move(particles));
 
   const tbb::global_control one_thread(tbb::global_control::max_allowed_parallelism, 1);

@@ -97,6 +97,7 @@ SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialCon
           .fields = {.acceleration = options.forces,
                      .potential = options.forces,
                      .smoothing_length = yt_needs_smoothing_lengths(options.out)},
+          .run_size = initial.count,
           .particles_per_file = options.particles_per_file,
           .doubt = mark_of_results(initial.doubt)};
 }

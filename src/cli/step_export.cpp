@@ -21,7 +21,7 @@ class Export {
   Export(const ExportOptions& options, const pb::Run& run, const pb::Commit& commit, const pb::Standing& standing)
       : options_(options),
         count_(commit.tally().count()),
-        snapshot_(describe(options, run, Step{commit.step()}, standing)),
+        snapshot_(describe(options, run, Step{commit.step()}, count_, standing)),
         writer_(options.out, snapshot_) {
     if (!options.forces) return;
     scratch_.emplace(std::filesystem::absolute(options.out).parent_path());  // Where there is room for a snapshot.
@@ -45,7 +45,7 @@ class Export {
   }
 
  private:
-  static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step,
+  static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step, uint64_t count,
                                   const pb::Standing& standing) {
     if (standing.kind() == pb::Standing::WRONG && !options.allow_wrong) {
       throw InputError("{} Only `driftwell export --allow-wrong` writes step {}", standing.why(), step.value);
@@ -59,6 +59,7 @@ class Export {
             .fields = {.acceleration = options.forces,
                        .potential = options.forces,
                        .smoothing_length = yt_needs_smoothing_lengths(options.out)},
+            .run_size = count,
             .particles_per_file = options.particles_per_file,
             .doubt = snapshot_mark(standing)};
   }

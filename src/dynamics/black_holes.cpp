@@ -258,7 +258,7 @@ std::vector<double> add_up_pulls(std::span<const Bytes> parts, size_t hole_count
 void kick_copies(const Physics& physics, Particles& copies, std::span<const Force> forces) {
   const Motion motion(physics);
   Bytes kicks(copies.size() * motion.kick_bytes(), 0);
-  motion.round_kicks(forces, 0, copies.size(), kicks);
+  motion.round_kicks(forces, 0, copies.size(), kicks, 0);  // With hole substeps, the size of a run does not matter.
   motion.kick(copies, 0, copies.size(), kicks, Direction::forward);
 }
 

@@ -228,7 +228,7 @@ void SliceStepper::end_step(const Tally& tally, uint64_t sum_of_kicks) {
 }
 
 SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record,
-                                            std::span<const uint32_t> doubtful) {
+                                            std::span<const uint32_t> doubtful, uint64_t run_size) {
   DW_CHECK(unfinished_ && forces.size() == particles_.size());
   const Motion motion(physics_);
   Undo& undo = *unfinished_;
@@ -238,7 +238,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   Finished finished = kick_and_drift([&](size_t begin, size_t end) {
     Diagnostics::Velocities before;
     for (int axis = 0; axis < 3; ++axis) std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
-    const Motion::Offender unfit = motion.round_kicks(forces, begin, end, undo.kicks);
+    const Motion::Offender unfit = motion.round_kicks(forces, begin, end, undo.kicks, run_size);
     if (unfit) require_finite(forces[*unfit], particles_.id[*unfit]);
     require_on_grid(unfit, particles_, kTooFast);
     require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);

@@ -73,9 +73,9 @@ class SliceStepper {
   };
   enum class Record { change, nothing };
   // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use. `doubtful` is from
-  // ForcePass::doubtful_forces, and affects only the diagnostics.
+  // ForcePass::doubtful_forces, and affects only the diagnostics. `run_size` is for Motion::round_kicks.
   Finished finish(std::span<const Force> forces, Record record = Record::change,
-                  std::span<const uint32_t> doubtful = {});
+                  std::span<const uint32_t> doubtful = {}, uint64_t run_size = 0);
 
   // Between steps: the keys that about `share` of the particles will have after the next `depart`. They are picked by
   // ID, so they are the same ones in every step and on any server.

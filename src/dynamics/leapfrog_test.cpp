@@ -333,11 +333,39 @@ TEST(Leapfrog, RoundsAnAccelerationOfAnySizeFinely) {
       Physics physics = unit_physics(accuracy);
       const double unit = force_units(physics).acceleration;
       physics.grid.velocity_unit = std::ldexp(unit * physics.dt, exponent - 45);
-      const Vector applied = Motion(physics).applied(force, {});
+      const Vector applied = Motion(physics).applied(force, {}, 1);
       EXPECT_LT(std::hypot(applied[0] / unit - x, applied[1] / unit - y, applied[2] / unit - z),
                 tolerance * std::hypot(double{x}, double{y}, double{z}));
     }
   }
+}
+
+TEST(Leapfrog, OnlyALargeRunOfANewVersionSparesDigitsAsItsAccuracyAllows) {
+  const auto bits_of_a_kick = [](uint32_t version, double accuracy, uint64_t run_size) {
+    Physics physics = unit_physics(accuracy);
+    physics.version = version;
+    const double unit = physics.grid.velocity_unit / physics.dt;
+    const Force force{{static_cast<float>(0x1p40 * unit / force_units(physics).acceleration), 0, 0}};
+    int bits = 0;
+    for (const float factor : {1.F, 1.1F, 1.13F, 1.17F, 1.2F, 1.23F, 1.3F, 1.31F}) {
+      const Force scaled{{force.acceleration[0] * factor, 0, 0}};
+      Particles particles;
+      particles.push_back({});
+      SliceStepper stepper(physics, particles);
+      stepper.depart(Cuts({Key{}}), 0);
+      stepper.finish({&scaled, 1}, SliceStepper::Record::nothing, {}, run_size);
+      const int64_t kick = stepper.particles().velocity[0][0];
+      EXPECT_DOUBLE_EQ(Motion(physics).applied(scaled, {}, run_size)[0], static_cast<double>(kick) * unit);
+      bits = std::max<int>(bits, std::bit_width<uint64_t>(kick) - std::countr_zero<uint64_t>(kick));
+    }
+    return bits;
+  };
+  EXPECT_EQ(bits_of_a_kick(12, 1e-2, 200'000), 11);
+  EXPECT_EQ(bits_of_a_kick(12, 1e-3, 200'000), 11);
+  EXPECT_EQ(bits_of_a_kick(12, 5e-4, 200'000), 12);
+  EXPECT_EQ(bits_of_a_kick(12, 3e-4, 200'000), 13);
+  EXPECT_EQ(bits_of_a_kick(12, 1e-3, 199'999), 13);
+  EXPECT_EQ(bits_of_a_kick(11, 1e-3, 200'000), 13);
 }
 
 TEST(Leapfrog, ReportsTheKickThatItAppliesHoweverWeak) {
@@ -351,7 +379,7 @@ TEST(Leapfrog, ReportsTheKickThatItAppliesHoweverWeak) {
     stepper.depart(Cuts({Key{}}), 0);
     const Diagnostics diagnostics = stepper.finish({&force, 1}).diagnostics;
     const double applied = physics.grid.velocity(stepper.particles().velocity[0][0]) / physics.dt;
-    EXPECT_DOUBLE_EQ(Motion(physics).applied(force, {})[0], applied);
+    EXPECT_DOUBLE_EQ(Motion(physics).applied(force, {}, 1)[0], applied);
     EXPECT_EQ(Diagnostics::decode(diagnostics.encode()).result(physics).coarse_kicks, kick_in_units < 1000 ? 1 : 0);
   }
 }

@@ -9,6 +9,7 @@
 #include "dynamics/galaxy/galaxy.h"
 #include "dynamics/galaxy/models.h"
 #include "dynamics/galaxy_ids.h"
+#include "dynamics/motion.h"
 #include "dynamics/trial_orbits.h"
 
 namespace driftwell {
@@ -279,9 +280,18 @@ GridVector Model::landmark(const Grid& grid, size_t block) const {
   return components_[component].landmark(grid, block - first_blocks_[component]);
 }
 
-void Model::generate(const Grid& grid, size_t block, Particles& out) const {
-  const size_t component = component_of(block);
-  components_[component].generate(grid, block - first_blocks_[component], out);
+void Model::generate(const Physics& physics, size_t block, Particles& out) const {
+  const size_t component = component_of(block), first = out.size();
+  components_[component].generate(physics.grid, block - first_blocks_[component], out);
+  if (!spares_digits(physics, count())) return;
+  // The grid has room for kicks to weaken (grid_choice.cpp). Until they do, they leave a velocity's lowest bits alone,
+  // and packing drops those if they are zeros. This is about a thousandth of the weakest kick.
+  constexpr int64_t kFirstUnit = 1 << 20;
+  for (std::vector<int64_t>& column : out.velocity) {
+    for (int64_t& velocity : std::span(column).subspan(first)) {
+      if (velocity < INT64_MAX - kFirstUnit) velocity = (velocity + kFirstUnit / 2) & -kFirstUnit;
+    }
+  }
 }
 
 }  // namespace driftwell

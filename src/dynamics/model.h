@@ -83,7 +83,7 @@ class Model {
   // A point within the block. Cheap.
   GridVector landmark(const Grid& grid, size_t block) const;
   // Appends the block's particles. May be called from several threads.
-  void generate(const Grid& grid, size_t block, Particles& out) const;
+  void generate(const Physics& physics, size_t block, Particles& out) const;
 
  private:
   void assemble(Recipe recipe, uint64_t seed);

@@ -16,10 +16,25 @@ namespace driftwell {
 namespace {
 
 Particles generate_all(const Model& model, ModelDefaults defaults = ModelDefaults::current) {
-  const Grid grid = model.physics(defaults).grid;
+  const Physics physics = model.physics(defaults);
   Particles particles;
-  for (size_t block = 0; block < model.blocks(); ++block) model.generate(grid, block, particles);
+  for (size_t block = 0; block < model.blocks(); ++block) model.generate(physics, block, particles);
   return particles;
+}
+
+TEST(Model, RoundsTheVelocitiesOfALargeRunOnlyInNewVersionsAndFarBelowTheirSize) {
+  const auto model = Model::parse("merger:n=200000");
+  Physics physics = model->physics();
+  Particles rounded, exact;
+  model->generate(physics, 7, rounded);
+  physics.version = 11;
+  model->generate(physics, 7, exact);
+  EXPECT_EQ(rounded.position, exact.position);
+  EXPECT_LT(pack(rounded).size() + 7 * exact.size(), pack(exact).size());
+  for (size_t i = 0; i < exact.size(); ++i) {
+    const auto [x, y, z] = exact.get(i).velocity;
+    EXPECT_LT(std::abs(rounded.velocity[0][i] - x), 1e-5 * std::hypot(x, y, z));
+  }
 }
 
 TEST(PortableMath, AgreesWithTheLibrary) {
@@ -49,7 +64,7 @@ TEST(Model, NumbersMoreParticlesThanFitIn32Bits) {
   const auto model = Model::parse("merger:n=4.4e9");
   EXPECT_EQ(model->count(), kCount);
   Particles last;
-  for (const size_t from_end : {2, 1}) model->generate(model->physics().grid, model->blocks() - from_end, last);
+  for (const size_t from_end : {2, 1}) model->generate(model->physics(), model->blocks() - from_end, last);
   for (size_t i = 0; i < last.size(); ++i) ASSERT_EQ(last.id[i], kCount - last.size() + 1 + i);
   EXPECT_EQ(tally(unpack(pack(last))), tally(last));
 }
@@ -68,7 +83,7 @@ TEST(Model, TheDensestPartOfAHugeMergerGetsAccurateForces) {
   std::sort(blocks.begin(), blocks.end());
   Particles particles;
   for (const size_t rank : {0, 1, 2, 3, 4, 5, 6, 7, 1000, 100'000, 299'000})
-    model->generate(physics.grid, blocks[rank].second, particles);
+    model->generate(physics, blocks[rank].second, particles);
 
   constexpr size_t kStride = 397;
   std::vector<Probe> probes;
@@ -101,14 +116,14 @@ TEST(Model, HasTheReferenceDefaultsAtTwoMillion) {
 // For a sample of the model's blocks, how far the first particle of each is from the block's landmark.
 std::vector<double> sorted_landmark_distances(const std::string& description, size_t block_stride) {
   const auto model = Model::parse(description);
-  const Grid grid = model->physics().grid;
+  const Physics physics = model->physics();
   std::vector<double> distances;
   for (size_t block = 0; block < model->blocks(); block += block_stride) {
     Particles particles;
-    model->generate(grid, block, particles);
-    const GridVector landmark = model->landmark(grid, block);
+    model->generate(physics, block, particles);
+    const GridVector landmark = model->landmark(physics.grid, block);
     const auto along = [&](int axis) { return static_cast<double>(particles.position[axis][0] - landmark[axis]); };
-    distances.push_back(std::hypot(along(0), along(1), along(2)) * grid.position_unit);
+    distances.push_back(std::hypot(along(0), along(1), along(2)) * physics.grid.position_unit);
   }
   std::sort(distances.begin(), distances.end());
   return distances;
@@ -132,7 +147,7 @@ TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
   const std::string text = "encounter:n=5000,seed=3,2.halo=hernquist,2.inclination=40,2.black_hole_mass=1e-3";
   const auto model = Model::parse(text);
   Particles reversed;
-  for (size_t block = model->blocks(); block-- > 0;) model->generate(model->physics().grid, block, reversed);
+  for (size_t block = model->blocks(); block-- > 0;) model->generate(model->physics(), block, reversed);
   EXPECT_EQ(tally(reversed), tally(generate_all(*Model::parse(text))));
   EXPECT_EQ(tally(reversed).state.hex(), "1b35f711c409d8f96e133427d182726e");
 }

@@ -13,8 +13,15 @@ namespace driftwell {
 
 enum class Direction { forward = 1, backward = -1 };
 
+// Whether a run gives up digits that are far below the error of its forces, to save bytes. In a small run bytes hardly
+// matter, and single orbits may. See journal/fewer-bytes-in-a-step.md.
+bool spares_digits(const Physics& physics, uint64_t run_size);
+
 // A kick is stored as three words, each a signed mantissa above two bits of a shared exponent. Words of 16 bits add a
 // relative error near 7e-5, so a run that asks for much more than the usual accuracy gets words of 32.
+//
+// Kicks are half of all the bytes that a large run sends. So from physics version 12 on, it leaves up to two bits of
+// each mantissa unused, as far as its accuracy allows. `run_size` below is the number of all its particles.
 class Motion {
  public:
   // Each move returns a particle that it would have taken off the grid, if there is one.
@@ -28,7 +35,8 @@ class Motion {
 
   // `kicks` are those of all the particles: the words for x, then for y, then for z.
   size_t kick_bytes() const { return 3 * (wide_ ? sizeof(int32_t) : sizeof(int16_t)); }
-  Offender round_kicks(std::span<const Force> forces, size_t begin, size_t end, std::span<char> kicks) const;
+  Offender round_kicks(std::span<const Force> forces, size_t begin, size_t end, std::span<char> kicks,
+                       uint64_t run_size) const;
   // Applies the stored kicks, and also the kick of any external potentials, which it computes from the positions.
   Offender kick(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) const;
 
@@ -41,9 +49,10 @@ class Motion {
 
   // The change of velocity over dt that `round_kicks` and `kick` make of a force and of an external acceleration. The
   // latter and the result are in the user's units.
-  Vector applied(const Force& force, const Vector& external) const;
+  Vector applied(const Force& force, const Vector& external, uint64_t run_size) const;
 
  private:
+  int kick_bits(uint64_t run_size) const;
   template <class KickOf>
   void advance_with(Particles& particles, size_t begin, size_t end, const KickOf& kick_of, Until until) const;
 

@@ -68,7 +68,8 @@ SliceStepper::Finished SerialRun::kick_and_drift() {
     find_paths(black_holes_.end_step({&stepper_}, *pass_));
     forces = black_holes_.forces(0);
   }
-  SliceStepper::Finished finished = stepper_.finish(forces, SliceStepper::Record::nothing, pass_->doubtful_forces(0));
+  SliceStepper::Finished finished =
+      stepper_.finish(forces, SliceStepper::Record::nothing, pass_->doubtful_forces(0), forces.size());
   stepper_.forget(0);
   return finished;
 }

@@ -16,7 +16,7 @@ TEST(TinySlices, GiveTheSameBitsAndPassEveryAudit) {
   Physics physics = model->physics();
   physics.dt = 2e-4;
   Particles particles;
-  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, particles);
+  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics, block, particles);
   SerialRun run(physics, particles);
   for (uint64_t step = 0; step <= 33; ++step, run.kick_and_drift()) {
     run.drift();

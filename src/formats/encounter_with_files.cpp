@@ -171,7 +171,8 @@ bool EncounterWithFiles::has_black_holes() const {
 void EncounterWithFiles::read(const BatchSink& sink, const FileCallback&) const {
   if (model_->count() > 0) {
     const Grid grid = model_->physics().grid;
-    read_model(*model_, grid, [&](const Particles& chunk) {
+    // The particles go on to another grid, so rounding them on this one would save nothing.
+    read_model(*model_, {.grid = grid, .version = kOldestPhysicsVersion}, [&](const Particles& chunk) {
       give_by_type(
           grid, chunk, [](GalaxyParticle&, uint64_t&) {}, sink);
     });

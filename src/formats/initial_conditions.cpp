@@ -432,7 +432,7 @@ InitialConditions open_encounter_with_files(const std::string& ic, const ModelIn
 
 }  // namespace
 
-void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink) {
+void read_model(const Model& model, const Physics& physics, const InitialConditions::Sink& sink) {
   const size_t block_size = model.count() / model.blocks() + 1;
   const size_t blocks_a_task = std::max<size_t>(1, kChunkParticles / block_size);
   const size_t tasks = std::max<size_t>(1, InitialConditions::kChunkSize / (blocks_a_task * block_size));
@@ -442,7 +442,7 @@ void read_model(const Model& model, const Grid& grid, const InitialConditions::S
       const size_t begin = first + task * blocks_a_task;
       parts[task].reserve(blocks_a_task * block_size);
       for (size_t block = begin; block < std::min(model.blocks(), begin + blocks_a_task); ++block) {
-        model.generate(grid, block, parts[task]);
+        model.generate(physics, block, parts[task]);
       }
     });
     Particles chunk;
@@ -477,7 +477,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
                             .count = model->count(),
                             .notes = model->notes(),
                             .model = model,
-                            .read = [model, grid = physics.grid](const auto& sink) { read_model(*model, grid, sink); }};
+                            .read = [model, physics](const auto& sink) { read_model(*model, physics, sink); }};
   model->check();
   return initial;
 }

@@ -69,7 +69,7 @@ struct InitialConditions {
 };
 
 // Gives all of a model's particles, as InitialConditions::read does.
-void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink);
+void read_model(const Model& model, const Physics& physics, const InitialConditions::Sink& sink);
 
 // Reads a file through, with bounded memory, and throws InputError for whatever is wrong with it or with the choices.
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices);

@@ -42,6 +42,7 @@ struct SnapshotOptions {
   Step step;
   double time = 0;
   SnapshotFields fields;
+  uint64_t run_size = 0;  // All particles of the run. Accelerations need it, since they are rounded as its kicks are.
   // If not 0, "name.hdf5" is written as "name.0.hdf5", "name.1.hdf5" and so on, each with this many particles at most.
   uint64_t particles_per_file = 0;
   std::optional<SnapshotWhole> whole;

@@ -52,7 +52,8 @@ void TypeWriter::add(const Particles& particles, std::span<const Force> forces, 
   const ExternalForce external = external_force(options_.physics, particles, index);
   if (fields.acceleration) {
     require_finite(forces[index], particles.id[index]);
-    for (const double component : Motion(options_.physics).applied(forces[index], external.acceleration)) {
+    for (const double component :
+         Motion(options_.physics).applied(forces[index], external.acceleration, options_.run_size)) {
       accelerations_.push_back(component);
     }
   }

@@ -58,7 +58,7 @@ class SampleWriter : public WalkObserver {
     writer_.put(checksum_of(found_), 64);
     for (const auto& [number, cell] : opened_misfits_) {
       writer_.put_number(number);
-      put_moments(writer_, *cell);
+      cells_.put_moments(*cell);
     }
     return writer_.take();
   }
@@ -74,11 +74,11 @@ class SampleWriter : public WalkObserver {
 
   void put_sources(const Cell& cell, bool in_target_bucket) {
     const bool whole = in_target_bucket || is_target(cell);
-    if (cell.is_stub() || (!whole && !opened_.contains(&cell))) return put_stub(writer_, cell);
+    if (cell.is_stub() || (!whole && !opened_.contains(&cell))) return cells_.put_stub(cell);
     const auto misfit = misfits_.find(&cell);
     if (misfit != misfits_.end()) opened_misfits_[opened_cells_] = &cell;
     ++opened_cells_;
-    put_opened(writer_, misfit == misfits_.end() ? cell : misfit->second);
+    cells_.put_opened(misfit == misfits_.end() ? cell : misfit->second);
     if (cell.is_leaf) return;
     for (int i = 0; i < 2; ++i) put_sources(cell.children[i], whole && !cell.is_upper);
   }
@@ -114,6 +114,7 @@ class SampleWriter : public WalkObserver {
   std::map<uint64_t, const Cell*> opened_misfits_;  // By their numbers among those.
   std::vector<Force> found_;                        // Of the targets, in the order of the tree.
   BitWriter writer_ = start_message(Message::audit);
+  CellWriter cells_{writer_};
 };
 
 class Auditor {
@@ -123,12 +124,14 @@ class Auditor {
     TreeMemory memory(arena_);
 
     tbb::concurrent_vector<Prefix> names;
-    SubtreeReader{reader_, rules.keeps_remainders, memory, 0, 0, names}.get(&root_);
+    CellReader cells(reader_, rules);
+    CellReader::Destination destination{memory, 0, 0, names};
+    cells.get_subtree(destination, &root_);
     get_targets(root_);
     claimed_checksum_ = reader_.get(64);
     while (!reader_.rest().empty()) {
       const uint64_t number = reader_.get_number();
-      misfits_[number] = get_moments(reader_, rules.keeps_remainders);
+      misfits_[number] = cells.get_moments();
     }
     if (!misfits_.empty()) restore_misfits(root_);
   }

@@ -352,7 +352,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {9, 0x2c34655a480c5444U},
                                                            {10, 0xc81345dd2d3e1e72U},
                                                            {11, 0x018c68c0d809e41bU},
-                                                           {12, 0x018c68c0d809e41cU}}));
+                                                           {12, 0xeaacf52a96cdfd09U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

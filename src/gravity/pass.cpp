@@ -259,8 +259,9 @@ ForcePass::Output Pass::walk() {
 DirectSums& Pass::direct_sums() {
   if (stage_ < Stage::awaiting_top || stage_ == Stage::failed) throw DataError("a sum was asked of an unbuilt tree");
   if (!direct_sums_) {
-    direct_sums_.emplace(rules_, publication_ ? &publication_->tree.cell(TopTree::kRoot) : nullptr,
-                         workspace_.cost_of_direct_sums);
+    const Cell* own = publication_ ? &publication_->tree.cell(TopTree::kRoot) : nullptr;
+    if (own != nullptr) buckets_->lost_masses().restore(*own);
+    direct_sums_.emplace(rules_, own, workspace_.cost_of_direct_sums);
   }
   return *direct_sums_;
 }

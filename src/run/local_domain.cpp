@@ -39,12 +39,12 @@ SharedBytes base_of(const SliceStepper& slice, const SliceInfo& info, const Phys
   return share(std::move(base));
 }
 
-Particles generate_blocks(const Model& model, const Grid& grid, const std::vector<size_t>& blocks) {
+Particles generate_blocks(const Model& model, const Physics& physics, const std::vector<size_t>& blocks) {
   constexpr size_t kParts = 16;
   std::array<Particles, kParts> parts;
   each_in_parallel(kParts, [&](size_t part) {
     for (size_t i = blocks.size() * part / kParts; i < blocks.size() * (part + 1) / kParts; ++i) {
-      model.generate(grid, blocks[i], parts[part]);
+      model.generate(physics, blocks[i], parts[part]);
     }
   });
   size_t count = 0;
@@ -220,7 +220,7 @@ void LocalDomain::generate(const Assignment& assignment) {
     for (size_t block = 0; block < ranges.size(); ++block) {
       if (ranges[block] == range) blocks.push_back(block);
     }
-    Particles particles = generate_blocks(*model, physics_.grid, blocks);
+    Particles particles = generate_blocks(*model, physics_, blocks);
     const SlicePlan& plan = layout.plan->slices[range];
     const SliceInfo info{plan.id, assignment.version, plan.from, tally(particles), bounds(particles)};
     slices_.emplace(plan.id, Slice{SliceStepper(physics_, std::move(particles)), {info}});
@@ -466,6 +466,7 @@ TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_ma
 void LocalDomain::receive_top(TopOfTree top) {
   staying_.clear();  // The round will not be repeated.
   if (physics_.has_hole_substeps()) black_holes_.step().kick(top.pulls_on_black_holes);
+  run_size_ = top.count;
   pass_->receive_top(std::move(top.summaries), top.count);
 }
 
@@ -484,7 +485,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
     const std::span<const Force> forces = physics_.has_hole_substeps() ? black_holes_.forces(i) : pass_->forces(i);
     SliceStepper::Finished& finished = slices[i].finished;
-    finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i));
+    finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i), run_size_);
     add_substep(slice, std::move(finished.change));
     slice.so_far.diagnostics.add_substep(physics_, finished.diagnostics);
     const uint64_t migrants = slice.so_far.migrants / physics_.substeps;

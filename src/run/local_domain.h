@@ -179,6 +179,7 @@ class LocalDomain {
   Takeovers takeovers_;                // Since the last StepOutput.
   std::map<Route, Migrants> staying_;  // Migrants between this server's own slices.
   uint32_t substeps_ = 0;              // The finished leapfrog steps of the step that is under way.
+  uint64_t run_size_ = 0;              // The particles of all servers, as the last top of the tree has counted them.
   Version last_copied_;
   BlackHoleFollower black_holes_;
   std::atomic<bool> has_mail_ = false;

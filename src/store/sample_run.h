@@ -25,7 +25,7 @@ class SampleRun {
     physics_ = model->physics();
     if (adjust) adjust(physics_);
     Particles all;
-    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics_.grid, block, all);
+    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics_, block, all);
     for (size_t i = 0; physics_.has_hole_substeps() && i < all.size(); i += all.size() / 5)
       all.type[i] = kBlackHoleType;
     std::vector<Key> keys;

@@ -14,7 +14,7 @@ int main() {
   const auto model = Model::parse(with_newest_version("merger:n=500000,seed=5"));
   const Physics physics = model->physics();
   Particles particles;
-  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, particles);
+  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics, block, particles);
   SerialRun run(physics, std::move(particles));
   double cost = 0;
   for (int step = 0; step < kSteps; ++step) {

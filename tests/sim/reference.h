@@ -22,7 +22,8 @@ class Reference {
       SliceStepper::Finished finished;
       for (uint32_t substep = 0; substep < physics_.substeps; ++substep) {
         stepper_.depart(Cuts({Key{}}), 0);
-        finished = stepper_.finish(compute_forces(physics_, stepper_.particles()));
+        const std::vector<Force> forces = compute_forces(physics_, stepper_.particles());
+        finished = stepper_.finish(forces, SliceStepper::Record::change, {}, forces.size());
         stepper_.forget(0);
       }
       results_.push_back({finished.tally, finished.diagnostics.result(physics_)});

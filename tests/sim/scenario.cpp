@@ -20,7 +20,7 @@ Job choose_job(Chance& chance, const Options& options) {
     const auto model =
         Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
     physics = model->physics(ModelDefaults::before_0_6);  // A coarse step, so that many particles change slice.
-    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
+    for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics, block, initial);
     run.set_model(model->name());
   } else {
     // A cloud that a particle crosses in some twenty steps, so that many change slice in each.

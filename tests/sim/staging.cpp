@@ -1791,7 +1791,7 @@ void set_up_labs(Scenario& scenario, size_t members, size_t spares) {
   const auto model = Model::parse(fmt::format("collapse:n=40,seed={}", run.id() % 1000));
   physics = model->physics(ModelDefaults::before_0_6);
   initial = {};
-  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
+  for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics, block, initial);
   run.clear_initial();
   run.set_model(model->name());
   *run.mutable_physics() = to_wire(physics);

@@ -55,7 +55,7 @@ struct ComputedStep {
       for (float& component : forces[i].acceleration) component *= owner_of(slice_of(i)) == kLiar ? faults.skew : 1;
     }
     Bytes kicks(after.size() * motion.kick_bytes(), '\0');
-    motion.round_kicks(forces, 0, after.size(), kicks);
+    motion.round_kicks(forces, 0, after.size(), kicks, after.size());
     motion.kick(after, 0, after.size(), kicks, Direction::forward);
     motion.drift(after, 0, after.size(), Direction::forward);
     for (size_t i = 0; i < after.size(); ++i) {

@@ -1,6 +1,7 @@
 // Gravity's messages are streams of bits, since a byte on the wire costs as much as dozens of interactions.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -10,31 +11,41 @@
 
 namespace driftwell::fmm {
 
+// Maps the differences 0, -1, 1, -2, ... to 0, 1, 2, 3, ..., and back.
+inline uint64_t fold(uint64_t step) { return step << 1 ^ (0 - (step >> 63)); }
+inline uint64_t unfold(uint64_t folded) { return folded >> 1 ^ (0 - (folded & 1)); }
+
+// This many bits fit in one word wherever in a byte they begin.
+constexpr int kBitsAtOnce = 56;
+constexpr int kMostSmallBits = 12;
+
 class BitWriter {
  public:
   // `value` must fit in `width` bits, of which there may be 0 to 64.
   void put(uint64_t value, int width) {
-    pending_ |= value << used_;
-    used_ += width;
-    if (used_ < 64) return;
-    words_.push_back(pending_);
-    used_ -= 64;
-    pending_ = used_ == 0 ? 0 : value >> (width - used_);
-  }
-  // The same bits as a `put` of each of the first `count`, with no branch that depends on the width.
-  template <size_t kMaxCount>
-  void put_each(const std::array<uint64_t, kMaxCount>& values, int count, int width) {
-    std::array<uint64_t, kMaxCount + 1> words;
-    size_t bit = used_;
-    uint64_t word = pending_;
-    for (int i = 0; i < count; ++i, bit += width) {
-      words[bit / 64] = word |= values[i] << bit % 64;
-      const uint64_t is_full = 0 - (bit % 64 + width) / 64;
-      word = (word & ~is_full) | values[i] >> 1 >> (63 - bit % 64);
+    if (width > kBitsAtOnce) [[unlikely]] {
+      put(value & UINT32_MAX, 32);
+      return put(value >> 32, width - 32);
     }
-    words_.insert(words_.end(), words.begin(), words.begin() + bit / 64);
-    pending_ = word;
-    used_ = static_cast<int>(bit % 64);
+    cursor_.put(room_for(1), value, width);
+  }
+  // The same bits as a `put` of each of the first `count`.
+  template <class Word, size_t kMaxCount>
+  void put_each(const std::array<Word, kMaxCount>& values, int count, int width) {
+    int i = 0;
+    if (2 * width <= kBitsAtOnce) {
+      char* const bytes = room_for(kMaxCount);
+      Cursor cursor = cursor_;  // So that it stays in registers.
+      for (; i + 1 < count; i += 2) cursor.put(bytes, uint64_t{values[i + 1]} << width | values[i], 2 * width);
+      cursor_ = cursor;
+    }
+    for (; i < count; ++i) put(values[i], width);
+  }
+  // Elias's gamma code, for a number near 0. Its size must be below 2^(kMostSmallBits - 1).
+  void put_small(int value) {
+    const uint64_t code = fold(int64_t{value}) + 1;
+    const int extra = std::bit_width(code) - 1;
+    put(((code ^ uint64_t{1} << extra) << 1 | 1) << extra, 2 * extra + 1);
   }
   void put_flag(bool flag) { put(flag, 1); }
   // Its leading bits.
@@ -55,8 +66,7 @@ class BitWriter {
   }
   void put_position(const GridVector& position) {
     for (int axis = 0; axis < 3; ++axis) {
-      const uint64_t step = static_cast<uint64_t>(position[axis]) - static_cast<uint64_t>(position_[axis]);
-      put_number(step << 1 ^ (0 - (step >> 63)));
+      put_number(fold(static_cast<uint64_t>(position[axis]) - static_cast<uint64_t>(position_[axis])));
     }
     position_ = position;
   }
@@ -69,15 +79,34 @@ class BitWriter {
   }
 
   Bytes take() {
-    const size_t size = 8 * words_.size() + (used_ + 7) / 8;
-    words_.push_back(pending_);
-    return Bytes(reinterpret_cast<const char*>(words_.data()), size);
+    bytes_.resize((cursor_.bit + 7) / 8);
+    return std::move(bytes_);
   }
 
  private:
-  std::vector<uint64_t> words_;
-  uint64_t pending_ = 0;
-  int used_ = 0;
+  struct Cursor {
+    size_t bit = 0;
+    uint64_t last_byte = 0;  // The bits of the byte that is not yet full.
+
+    void put(char* bytes, uint64_t value, int width) {
+      const uint64_t word = last_byte | value << bit % 8;
+      std::memcpy(bytes + bit / 8, &word, sizeof word);
+      last_byte = word >> ((bit % 8 + width) & ~7U);
+      bit += width;
+    }
+  };
+
+  char* room_for(size_t words) {
+    const size_t needed = cursor_.bit / 8 + words * sizeof(uint64_t);
+    if (needed > bytes_.size()) [[unlikely]]
+      grow(needed);
+    return bytes_.data();
+  }
+  // The capacity doubles, but only a little of it is cleared at a time.
+  [[gnu::noinline]] void grow(size_t needed) { bytes_.resize(needed + std::min<size_t>(needed, 4096)); }
+
+  Bytes bytes_;
+  Cursor cursor_;
   ServerId server_ = 0;
   GridVector position_{};
   Key name_;
@@ -89,26 +118,23 @@ class BitReader {
   explicit BitReader(ByteView bytes) : bytes_(bytes) {}
 
   uint64_t get(int width) {
-    if (width > 56) {
+    if (width > kBitsAtOnce) [[unlikely]] {
       const uint64_t low = get(32);
       return low | get(width - 32) << 32;
     }
-    const size_t first = read_ / 8;
-    uint64_t word = 0;
-    if (first + sizeof word <= bytes_.size()) [[likely]] {
-      std::memcpy(&word, bytes_.data() + first, sizeof word);
-    } else {
-      word = last_word(width);
-    }
-    word >>= read_ % 8;
+    const uint64_t word = peek(width);
     read_ += width;
     return word & ((uint64_t{1} << width) - 1);
+  }
+  int get_small() {
+    const int extra = std::countr_zero(peek(1) | 1 << kMostSmallBits);
+    return static_cast<int>(unfold((get(2 * extra + 1) >> (extra + 1) | uint64_t{1} << extra) - 1));
   }
   // The same as a `get` for each of the first `count`, with one check of the end for all.
   template <size_t kMaxCount>
   void get_each(std::array<uint64_t, kMaxCount>& values, int count, int width) {
     const size_t start = read_, end = start + static_cast<size_t>(count) * width;
-    if (width > 56 || end / 8 + sizeof(uint64_t) > bytes_.size()) [[unlikely]] {
+    if (width > kBitsAtOnce || end / 8 + sizeof(uint64_t) > bytes_.size()) [[unlikely]] {
       for (int i = 0; i < count; ++i) values[i] = get(width);
       return;
     }
@@ -138,8 +164,7 @@ class BitReader {
   }
   GridVector get_position() {
     for (int64_t& coordinate : position_) {
-      const uint64_t folded = get_number();
-      coordinate = static_cast<int64_t>(static_cast<uint64_t>(coordinate) + (folded >> 1 ^ (0 - (folded & 1))));
+      coordinate = static_cast<int64_t>(static_cast<uint64_t>(coordinate) + unfold(get_number()));
     }
     return position_;
   }
@@ -156,6 +181,16 @@ class BitReader {
   ByteView rest() const { return bytes_.substr((read_ + 7) / 8); }
 
  private:
+  // The next bits, of which at least `width` must exist.
+  uint64_t peek(int width) const {
+    uint64_t word = 0;
+    if (read_ / 8 + sizeof word <= bytes_.size()) [[likely]] {
+      std::memcpy(&word, bytes_.data() + read_ / 8, sizeof word);
+    } else {
+      word = last_word(width);
+    }
+    return word >> read_ % 8;
+  }
   [[gnu::noinline]] uint64_t last_word(int width) const {
     if (read_ + width > 8 * bytes_.size()) throw DataError("a message about forces is cut short");
     uint64_t word = 0;

@@ -12,7 +12,13 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const Range
       domain_(domain),
       workspace_(workspace),
       sorted_(sort_into_key_runs(rules, domain, workspace.sort)) {
+  note_masses();
   lay_out(forecasts);
+}
+
+void Buckets::note_masses() {
+  if (!rules_.shares_direct_sums) return;
+  for (const OwnedRange& range : domain_.ranges()) lost_masses_.add(range.particles->mass);
 }
 
 void Buckets::lay_out(std::span<const RangeForecast> forecasts) {
@@ -31,6 +37,7 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, 
       workspace_(workspace),
       sorted_(sort_into_key_runs(rules, domain, workspace.sort)),
       counts_hold_(true) {
+  note_masses();
   for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
   join(borders_[domain.self()].emplace(std::move(edges)).claims);
 }
@@ -39,6 +46,8 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, 
 void Buckets::admit(std::span<const Latecomers> latecomers, std::span<const RangeForecast> forecasts) {
   const Admission admission(domain_, latecomers);
   admission.merge_into(sorted_, rules_);
+  for (const Latecomers& some : latecomers)
+    lost_masses_.add(std::span(domain_.ranges()[some.i].particles->mass).subspan(some.place, some.count));
   const std::vector<Bucket> early = std::exchange(buckets_, {});
   lay_out(forecasts);
 
@@ -194,7 +203,8 @@ void Buckets::build_one(Bucket& bucket) const {
   particles.id = [&](size_t i) { return particle(i).id; };
   for (size_t i = 0; rules_.mixed && i < count; ++i) particles.softening[i] = rules_.class_of_type[particle(i).type];
   // The size of the whole run is not known yet. If that allows a direct sum, so does the size of every part.
-  const bool may_be_summed = rules_.shares_direct_sums || rules_.allows_direct_sum_of(domain_.size());
+  const bool is_in_table = lost_masses_.is_complete() && bucket.ghosts.empty();
+  const bool may_be_summed = (rules_.shares_direct_sums && !is_in_table) || rules_.allows_direct_sum_of(domain_.size());
   particles.lost_mass.resize(rules_.sums_whole_masses && may_be_summed ? count : 0);
   for (size_t i = 0; i < particles.lost_mass.size(); ++i) {
     const Particle whole = particle(i);

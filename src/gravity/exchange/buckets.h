@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gravity/exchange/borders.h"
+#include "gravity/exchange/lost_masses.h"
 #include "gravity/exchange/top_tree.h"
 #include "gravity/workspace.h"
 
@@ -38,6 +39,9 @@ class Buckets {
   bool build(size_t particles);
   bool complete() const { return borders_known_ && built_ == buckets_.size(); }
 
+  // It has the masses of all leaves that were built without Cell::lost_mass.
+  LostMasses& lost_masses() { return lost_masses_; }
+
   // In the order of the curve.
   std::span<const Bucket> all() const { return buckets_; }
   std::span<const uint32_t> slots(const Bucket& bucket) const {
@@ -45,6 +49,7 @@ class Buckets {
   }
 
  private:
+  void note_masses();
   void lay_out(std::span<const RangeForecast> forecasts);
   BorderMessage border_message(ServerId neighbour) const;
   void join_shared_buckets();
@@ -58,6 +63,7 @@ class Buckets {
   const Domain& domain_;
   Workspace& workspace_;
   SortedParticles sorted_;
+  LostMasses lost_masses_{rules_};
   std::vector<Claim> claims_;
   std::map<ServerId, std::optional<BorderMessage>> borders_;  // For each neighbour, its message once that has come.
   bool counts_hold_;

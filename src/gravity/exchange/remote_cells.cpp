@@ -13,7 +13,7 @@ namespace {
 constexpr int kLevelBits = 4;
 constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
-constexpr size_t kMinSubtreeBytes = 4;
+constexpr size_t kMinSubtreeBytes = 2;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
 constexpr size_t kMaxRangesAskedEarly = 16;
 
@@ -71,12 +71,12 @@ class PartWriter {
 
  private:
   void add(const Cell& cell, int levels, CellSelector::Openers openers) {
-    if (cell.owner != 0) return put_foreign(writer, cell, top_->node_of(cell)->name);
+    if (cell.owner != 0) return cells_.put_foreign(cell, top_->node_of(cell)->name);
     if (levels <= 0 && openers.empty()) {
       lent.push_back(&cell);
-      return put_stub(writer, cell);
+      return cells_.put_stub(cell);
     }
-    put_opened(writer, cell);
+    cells_.put_opened(cell);
     if (cell.is_leaf) return;
     for (const Cell& child : std::span(cell.children, 2)) {
       if (!child.is_stub()) child.is_leaf ? prefetch(std::span(child.leaf, 1)) : prefetch(std::span(child.children, 2));
@@ -88,6 +88,7 @@ class PartWriter {
 
   const TopTree* top_;  // Not needed below published nodes.
   CellSelector cell_selector_;
+  CellWriter cells_{writer};
 };
 
 // A reply comes in parts, so that several threads can write it and read it.
@@ -284,11 +285,11 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
 
   deal(parts.size(), [&](size_t i) {
     BitReader reader(parts[i]);
-    SubtreeReader subtrees{reader, rules_.keeps_remainders, workspace_.threads.local().tree,
-                           from,   first_handles[i],        names_};
+    CellReader subtrees(reader, rules_);
+    CellReader::Destination destination{workspace_.threads.local().tree, from, first_handles[i], names_};
     for (const Cell* stub : cells_of_part(cells, i)) {
       Cell whole;
-      subtrees.get(&whole);
+      subtrees.get_subtree(destination, &whole);
       is_early ? void(const_cast<Cell&>(*stub) = whole) : attach(*stub, whole);
     }
   });

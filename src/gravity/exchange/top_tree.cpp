@@ -45,12 +45,13 @@ QuantizedBox QuantizedBox::get(BitReader& reader) {
 Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
   BitWriter writer = start_message(Message::summaries);
   writer.put_number(summaries.size());
+  CellWriter cells(writer);
   float heaviest = 0;
   for (const Summary& summary : summaries) {
     writer.put_name(summary.name);
     writer.put_number(summary.count);
     summary.quantized_box.put(writer);
-    put_moments(writer, summary.cell);
+    cells.put_moments(summary.cell);
     writer.put_flag(summary.cell.heaviest != heaviest);
     if (summary.cell.heaviest != heaviest) writer.put_float(heaviest = summary.cell.heaviest);
     writer.put_server(summary.cell.owner != 0 ? summary.cell.owner : sender);
@@ -61,10 +62,10 @@ Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
 std::vector<Summary> decode_summaries(const Rules& rules, ByteView bytes) {
   BitReader reader = open_message(bytes, Message::summaries);
   std::vector<Summary> summaries(reader.get_count(kMinMomentBytes));
+  CellReader cells(reader, rules);
   float heaviest = 0;
   for (Summary& summary : summaries) {
-    summary = {reader.get_name(), reader.get_number(), QuantizedBox::get(reader),
-               get_moments(reader, rules.keeps_remainders)};
+    summary = {reader.get_name(), reader.get_number(), QuantizedBox::get(reader), cells.get_moments()};
     if (reader.get_flag()) heaviest = reader.get_float();
     summary.cell.heaviest = heaviest;
     summary.cell.owner = reader.get_server();
