@@ -32,9 +32,10 @@ uint32_t width_of(uint32_t value) {
 // Bits fill each byte from its low end. The buffer must have eight bytes to spare.
 class BitWriter {
  public:
-  explicit BitWriter(char* buffer) : start_(buffer), next_(buffer) {}
+  static constexpr unsigned kMostAtOnce = 56;
 
-  // At most 56 bits at a time.
+  explicit BitWriter(char* buffer) : next_(buffer) {}
+
   void put(uint64_t bits, unsigned count) {
     pending_ |= bits << filled_;
     filled_ += count;
@@ -43,18 +44,56 @@ class BitWriter {
     pending_ >>= filled_ & ~7U;
     filled_ %= 8;
   }
-  size_t bytes() const { return static_cast<size_t>(next_ - start_) + (filled_ > 0 ? 1 : 0); }
 
  private:
-  char* start_;
   char* next_;
   uint64_t pending_ = 0;
   unsigned filled_ = 0;
 };
 
+// The predictions for a slice, from its last kicks and the places of the particles that have left since.
+class Predictor {
+ public:
+  using Columns = std::array<std::array<LooseWord, kChunkParticles>, 3>;
+
+  Predictor(ByteView last_kicks, const Indices& holes) : last_kicks_(last_kicks), holes_(holes) {
+    if (last_kicks.empty()) return;
+    DW_CHECK(holes.size() <= old_count());
+    sources_ = fillers(old_count(), holes);
+    stayed_ = old_count() - holes.size();
+  }
+
+  size_t stayed() const { return stayed_; }
+
+  void predict(Chunk chunk, Columns& out) const {
+    const size_t end = std::clamp(stayed_, chunk.begin, chunk.end);
+    const auto from = columns_of(last_kicks_.data(), old_count(), 0);
+    const size_t first_hole = std::ranges::lower_bound(holes_, chunk.begin) - holes_.begin();
+    for (int axis = 0; axis < 3; ++axis) {
+      if (end > chunk.begin) std::copy(from[axis] + chunk.begin, from[axis] + end, out[axis].begin());
+      std::fill_n(out[axis].begin() + (end - chunk.begin), chunk.end - end, LooseWord{});
+      for (size_t k = first_hole; k < sources_.size() && holes_[k] < end; ++k)
+        out[axis][holes_[k] - chunk.begin] = from[axis][sources_[k]];
+    }
+  }
+
+ private:
+  size_t old_count() const { return last_kicks_.size() / kCodedKickBytes; }
+
+  ByteView last_kicks_;
+  const Indices& holes_;
+  Indices sources_;
+  size_t stayed_ = 0;
+};
+
+// What follows works on two particles at a time, since each write of bits must wait for the one before.
 struct Differences {
+  Predictor::Columns predictions;
   std::array<uint8_t, kChunkParticles> widths;
-  std::array<uint64_t, kChunkParticles> bits;  // Those of x, y and z side by side, from the low end.
+  std::array<uint64_t, kChunkParticles> bits;                // Those of x, y and z side by side, from the low end.
+  std::array<uint16_t, kChunkParticles / 2> kinds_of_pairs;  // Both widths, as two digits to the base kWidths.
+  std::array<uint8_t, kChunkParticles / 2> sizes_of_pairs;
+  std::array<uint64_t, kChunkParticles / 2> bits_of_pairs;  // As far as they fit.
 };
 
 void store_differences(int32_t dx, int32_t dy, int32_t dz, uint8_t& width_out, uint64_t& bits_out) {
@@ -68,10 +107,10 @@ void store_differences(int32_t dx, int32_t dy, int32_t dz, uint8_t& width_out, u
   bits_out = (uint64_t{z} << width | y) << width | x;
 }
 
-void find_differences(ByteView kicks, ByteView predictions, Chunk chunk, Differences& out) {
-  vectorized([kicks, predictions, chunk, &out] {
+void find_differences(ByteView kicks, Chunk chunk, Differences& out) {
+  vectorized([kicks, chunk, &out] {
     const auto now = columns_of(kicks.data(), kicks.size() / kCodedKickBytes, chunk.begin);
-    const auto then = columns_of(predictions.data(), kicks.size() / kCodedKickBytes, chunk.begin);
+    const Predictor::Columns& then = out.predictions;
     const auto minus = [](Word a, Word b) { return static_cast<int16_t>(a - b); };
     uint8_t* const widths = out.widths.data();
     uint64_t* const bits = out.bits.data();
@@ -81,27 +120,66 @@ void find_differences(ByteView kicks, ByteView predictions, Chunk chunk, Differe
       store_differences(minus(now[0][i].word, then[0][i].word), minus(now[1][i].word, then[1][i].word),
                         minus(now[2][i].word, then[2][i].word), widths[i], bits[i]);
     }
+#pragma omp simd
+    for (size_t pair = 0; pair < count / 2; ++pair) {
+      const uint64_t first = widths[2 * pair], second = widths[2 * pair + 1];
+      out.kinds_of_pairs[pair] = static_cast<uint16_t>(first * kWidths + second);
+      out.sizes_of_pairs[pair] = static_cast<uint8_t>(3 * (first + second));
+      out.bits_of_pairs[pair] = bits[2 * pair] | bits[2 * pair + 1] << 3 * first;
+    }
   });
 }
 
-void write_bits(std::span<const uint8_t> widths, const uint64_t* bits, std::array<uint8_t, kWidths> rank_of,
-                char* ranks_out, char* values_out) {
-  BitWriter ranks(ranks_out);
-  for (const uint8_t width : widths) ranks.put(uint64_t{1} << rank_of[width], rank_of[width] + 1);
-  BitWriter values(values_out);
-  for (size_t i = 0; i < widths.size(); ++i) values.put(bits[i], 3 * widths[i]);
+std::array<size_t, kWidths> count_widths(const Differences& differences, size_t count) {
+  std::array<uint16_t, kWidths * kWidths> of_pairs{};
+  for (size_t pair = 0; pair < count / 2; ++pair) ++of_pairs[differences.kinds_of_pairs[pair]];
+  std::array<size_t, kWidths> counts{};
+  for (size_t first = 0; first < kWidths; ++first) {
+    for (size_t second = 0; second < kWidths; ++second) {
+      counts[first] += of_pairs[first * kWidths + second];
+      counts[second] += of_pairs[first * kWidths + second];
+    }
+  }
+  if (count % 2 != 0) ++counts[differences.widths[count - 1]];
+  return counts;
 }
 
-Bytes encode_chunk(ByteView kicks, ByteView predictions, Chunk chunk) {
-  const auto differences = std::make_unique_for_overwrite<Differences>();
-  find_differences(kicks, predictions, chunk, *differences);
-  const std::span widths(differences->widths.data(), chunk.size());
+void write_ranks(const Differences& differences, size_t count, const std::array<uint8_t, kWidths>& rank_of, char* out) {
+  std::array<uint64_t, kWidths * kWidths> codes;  // Above a byte that has their size.
+  for (size_t first = 0; first < kWidths; ++first) {
+    for (size_t second = 0; second < kWidths; ++second) {
+      const uint64_t code = (uint64_t{2} << rank_of[second] | 1) << rank_of[first];
+      codes[first * kWidths + second] = code << 8 | (rank_of[first] + rank_of[second] + 2);
+    }
+  }
+  BitWriter ranks(out);
+  for (size_t pair = 0; pair < count / 2; ++pair) {
+    const uint64_t code = codes[differences.kinds_of_pairs[pair]];
+    ranks.put(code >> 8, code % 256);
+  }
+  const unsigned last = rank_of[differences.widths[count - 1]];
+  if (count % 2 != 0) ranks.put(uint64_t{1} << last, last + 1);
+}
 
-  // Neighbours often have the same width. With separate counters, one increment need not wait for the one before.
-  std::array<std::array<uint32_t, kWidths>, 4> partial_counts{};
-  for (size_t i = 0; i < widths.size(); ++i) ++partial_counts[i % 4][widths[i]];
-  std::array<size_t, kWidths> counts{};
-  for (const auto& partial : partial_counts) std::ranges::transform(counts, partial, counts.begin(), std::plus());
+void write_values(const Differences& differences, size_t count, char* out) {
+  BitWriter values(out);
+  const auto put_one = [&](size_t i) { values.put(differences.bits[i], 3 * differences.widths[i]); };
+  for (size_t pair = 0; pair < count / 2; ++pair) {
+    if (differences.sizes_of_pairs[pair] <= BitWriter::kMostAtOnce) [[likely]] {
+      values.put(differences.bits_of_pairs[pair], differences.sizes_of_pairs[pair]);
+    } else {
+      put_one(2 * pair);
+      put_one(2 * pair + 1);
+    }
+  }
+  if (count % 2 != 0) put_one(count - 1);
+}
+
+Bytes encode_chunk(ByteView kicks, const Predictor& predictor, Chunk chunk) {
+  const auto differences = std::make_unique_for_overwrite<Differences>();
+  predictor.predict(chunk, differences->predictions);
+  find_differences(kicks, chunk, *differences);
+  const std::array<size_t, kWidths> counts = count_widths(*differences, chunk.size());
   std::array<uint8_t, kWidths> by_rank;
   std::iota(by_rank.begin(), by_rank.end(), 0);
   std::ranges::stable_sort(by_rank, std::greater(), [&](uint8_t width) { return counts[width]; });
@@ -123,32 +201,22 @@ Bytes encode_chunk(ByteView kicks, ByteView predictions, Chunk chunk) {
   Bytes code = head.take();
   const size_t start = code.size();
   code.resize(start + rank_bytes + difference_bytes + sizeof(uint64_t));
-  vectorized([&] { write_bits(widths, differences->bits.data(), rank_of, &code[start], &code[start + rank_bytes]); });
+  vectorized([&] {
+    write_ranks(*differences, chunk.size(), rank_of, &code[start]);
+    write_values(*differences, chunk.size(), &code[start + rank_bytes]);
+  });
   code.resize(code.size() - sizeof(uint64_t));
   return code;
 }
 
 }  // namespace
 
-Bytes predict_kicks(ByteView last_kicks, const Indices& holes, size_t count) {
-  Bytes predictions(count * kCodedKickBytes, 0);
-  if (last_kicks.empty()) return predictions;
-  const size_t old_count = last_kicks.size() / kCodedKickBytes;
-  DW_CHECK(holes.size() <= old_count && old_count - holes.size() <= count);
-  const Indices sources = fillers(old_count, holes);
-  const auto from = columns_of(last_kicks.data(), old_count, 0);
-  const auto to = columns_of(predictions.data(), count, 0);
-  for (int axis = 0; axis < 3; ++axis) {
-    std::copy_n(from[axis], old_count - holes.size(), to[axis]);
-    for (size_t k = 0; k < sources.size(); ++k) to[axis][holes[k]] = from[axis][sources[k]];
-  }
-  return predictions;
-}
-
-void encode_kicks(ByteView kicks, ByteView predictions, Bytes& out) {
-  DW_CHECK(kicks.size() == predictions.size() && kicks.size() % kCodedKickBytes == 0);
+void encode_kicks(ByteView kicks, ByteView last_kicks, const Indices& holes, Bytes& out) {
+  const size_t count = kicks.size() / kCodedKickBytes;
+  const Predictor predictor(last_kicks, holes);
+  DW_CHECK(kicks.size() % kCodedKickBytes == 0 && predictor.stayed() <= count);
   const std::vector<Bytes> chunks =
-      map_chunks(kicks.size() / kCodedKickBytes, [&](Chunk chunk) { return encode_chunk(kicks, predictions, chunk); });
+      map_chunks(count, [&](Chunk chunk) { return encode_chunk(kicks, predictor, chunk); });
   size_t size = out.size();
   for (const Bytes& chunk : chunks) size += sizeof(uint64_t) + chunk.size();
   out.reserve(size);

@@ -39,12 +39,9 @@ auto columns_of(Byte* kicks, size_t count, size_t first) {
 
 }  // namespace kick_code
 
-// The predictions for a slice of `count` particles from which those at `holes` have left, and to which others have
-// come: each particle's last kick, or zero for an arrival. If `last_kicks` is empty, all predictions are zero.
-Bytes predict_kicks(ByteView last_kicks, const Indices& holes, size_t count);
-
-// Appends the code of the kicks to `out`. There is one prediction for each.
-void encode_kicks(ByteView kicks, ByteView predictions, Bytes& out);
+// Appends the code of a slice's kicks to `out`. Since `last_kicks`, the particles at `holes` have left it, and others
+// have come. Each particle's prediction is its last kick, or zero for an arrival or if `last_kicks` is empty.
+void encode_kicks(ByteView kicks, ByteView last_kicks, const Indices& holes, Bytes& out);
 
 // Turns the predictions into the kicks. Throws DataError unless `code` holds exactly that many.
 void decode_kicks(ByteView code, Bytes& predictions);

@@ -26,9 +26,9 @@ std::pair<Bytes, Bytes> kicks_and_predictions(size_t count, int bits, size_t odd
   return {bytes_of(kicks), bytes_of(predictions)};
 }
 
-Bytes code_of(const Bytes& kicks, const Bytes& predictions) {
+Bytes code_of(const Bytes& kicks, const Bytes& last_kicks, const Indices& holes = {}) {
   Bytes code;
-  encode_kicks(kicks, predictions, code);
+  encode_kicks(kicks, last_kicks, holes, code);
   return code;
 }
 
@@ -82,8 +82,9 @@ TEST(KickCodec, RefusesACodeOfAnyOtherLength) {
 
 TEST(KickCodec, PredictionsFollowTheParticlesThroughAMigration) {
   const Bytes last = bytes_of({10, 11, 12, 13, 14, 20, 21, 22, 23, 24, 30, 31, 32, 33, 34});
-  EXPECT_EQ(predict_kicks(last, {1, 4}, 4), bytes_of({10, 13, 12, 0, 20, 23, 22, 0, 30, 33, 32, 0}));
-  EXPECT_EQ(predict_kicks({}, {1, 4}, 4), Bytes(24, 0));
+  const Bytes kicks(24, 7);
+  EXPECT_EQ(code_of(kicks, last, {1, 4}), code_of(kicks, bytes_of({10, 13, 12, 0, 20, 23, 22, 0, 30, 33, 32, 0})));
+  EXPECT_EQ(code_of(kicks, {}, {1, 4}), code_of(kicks, Bytes(24, 0)));
 }
 
 }  // namespace

@@ -130,19 +130,22 @@ Motion::Offender SliceStepper::drift(const Motion& motion, const SharedPaths& pa
 std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional<size_t> home) {
   DW_CHECK(!unfinished_);
   const Motion motion(physics_);
-  const Move move = sum_chunks(particles_.size(), [&](Chunk chunk) {
+  std::vector<Move> moves(chunk_count(particles_.size()));
+  const auto drift_chunk = [&](size_t first, size_t last) {
     Move sum;
-    for_blocks(chunk, [&](size_t begin, size_t end) {
+    for_blocks({0, first, last}, [&](size_t begin, size_t end) {
       sum.make(particles_, begin, end, [&] {
         require_on_grid(drift(motion, next_paths_.before_kick, begin, end, Direction::forward), particles_, kTooFar);
       });
     });
-    return sum;
-  });
+    moves[first / kChunkParticles] = sum;
+  };
+  const std::vector<Cuts::Stray> strays = strays_after(drift_chunk, cuts, particles_, home.value_or(SIZE_MAX));
+  Move move;
+  for (const Move& each : moves) move += each;
   move.require_success(move.before == sums_.tally);
 
   Undo& undo = unfinished_.emplace(Undo{.paths = std::exchange(next_paths_, {}), .sums_before = sums_});
-  const std::vector<Cuts::Stray> strays = cuts.strays(particles_, home.value_or(SIZE_MAX));
   std::vector<Indices> bound_for(strays.empty() ? 0 : cuts.starts().size());
   undo.holes.reserve(strays.size());
   for (const Cuts::Stray& stray : strays) {
@@ -247,7 +250,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
 
   const uint64_t sum_of_kicks = checksum(undo.kicks);
   if (record == Record::change && motion.kick_bytes() == kCodedKickBytes) {
-    encode_kicks(undo.kicks, predict_kicks(last_kicks(), undo.holes, particles_.size()), change);
+    encode_kicks(undo.kicks, last_kicks(), undo.holes, change);
   } else if (record == Record::change) {
     change += undo.kicks;
   }

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <span>
 
 #include "world/chunks.h"
 #include "world/hilbert.h"
+#include "world/strays.h"
 #include "world/vectorized.h"
 
 namespace driftwell {
@@ -182,24 +184,48 @@ void settle(const Cuts& cuts, const Particles& particles, std::span<Cuts::Stray*
   }
 }
 
-// The particles that one window does not show to be at home.
-std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, size_t home) {
+// Those of a chunk whose entries are not `home`. Who strays is unpredictable, so it takes a branch only for every 64.
+std::vector<Cuts::Stray> not_at_home(const uint32_t* entries, Chunk chunk, uint32_t home) {
+  constexpr uint64_t kToOneByte = 0x0102040810204080;  // Gathers the lowest bits of eight bytes in the highest one.
+  std::array<uint8_t, kChunkParticles> flags;
+  const size_t count = chunk.size();
+  vectorized([&flags, entries, count, home] {
+    uint8_t* __restrict const out = flags.data();
+#pragma omp simd
+    for (size_t i = 0; i < count; ++i) out[i] = entries[i] != home;
+  });
+  std::fill(flags.begin() + count, flags.end(), 0);
+  std::array<Cuts::Stray, kChunkParticles> found;
+  size_t size = 0;
+  for (size_t first = 0; first < count; first += 64) {
+    uint64_t mask = 0;
+    for (size_t k = 0; k < 64; k += 8) {
+      uint64_t eight;
+      std::memcpy(&eight, &flags[first + k], sizeof eight);
+      mask |= eight * kToOneByte >> 56 << k;
+    }
+    for (; mask != 0; mask &= mask - 1) {
+      const size_t i = first + std::countr_zero(mask);
+      found[size++] = {static_cast<uint32_t>(chunk.begin + i), entries[i]};
+    }
+  }
+  return {found.begin(), found.begin() + size};
+}
+
+// The particles that one window does not show to be at home. Any window is right, so it can be laid before they move.
+std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, size_t home, const MoveChunk& move) {
   std::vector<Cuts::Stray> all;
   if (particles.size() < kFewestForWindow) {
+    if (!particles.empty()) move(0, particles.size());
     for (uint32_t i = 0; i < particles.size(); ++i) all.push_back({i, Window::kUnsettled});
     return all;
   }
   const Window window = window_for(cuts, particles.size(), [&](size_t i) { return position_at(particles, i); });
   const auto parts = map_chunks(particles.size(), [&](Chunk chunk) {
-    std::array<Cuts::Stray, kChunkParticles> found;
+    move(chunk.begin, chunk.end);
     std::array<uint32_t, kChunkParticles> entries;
     window.look_up(particles, chunk, entries.data());
-    size_t count = 0;
-    for (size_t i = 0; i < chunk.size(); ++i) {
-      found[count] = {static_cast<uint32_t>(chunk.begin + i), entries[i]};
-      count += entries[i] != home;  // No branch: who strays is unpredictable.
-    }
-    return std::vector(found.begin(), found.begin() + count);
+    return not_at_home(entries.data(), chunk, static_cast<uint32_t>(home));
   });
   for (const auto& part : parts) all.insert(all.end(), part.begin(), part.end());
   return all;
@@ -243,15 +269,24 @@ size_t Cuts::range_of(const Key& key) const {
 }
 
 std::vector<Cuts::Stray> Cuts::strays(const Particles& particles, size_t home) const {
+  return strays_after([](size_t, size_t) {}, *this, particles, home);
+}
+
+std::vector<Cuts::Stray> strays_after(const MoveChunk& move, const Cuts& cuts, const Particles& particles,
+                                      size_t home) {
+  using Stray = Cuts::Stray;
   DW_CHECK(particles.size() <= UINT32_MAX);
-  if (starts_.size() == 1 && home == 0) return {};
-  if (home >= starts_.size()) home = starts_.size();
-  std::vector<Stray> found = suspects(*this, particles, home);
+  if (cuts.starts().size() == 1 && home == 0) {
+    for_chunks(particles.size(), [&](Chunk chunk) { move(chunk.begin, chunk.end); });
+    return {};
+  }
+  home = std::min(home, cuts.starts().size());
+  std::vector<Stray> found = suspects(cuts, particles, home, move);
   std::vector<Stray*> open;
   for (Stray& stray : found) {
     if (stray.range & Window::kUnsettled) open.push_back(&stray);
   }
-  settle(*this, particles, open);
+  settle(cuts, particles, open);
   std::erase_if(found, [home](const Stray& stray) { return stray.range == home; });
   return found;
 }

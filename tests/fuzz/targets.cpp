@@ -42,12 +42,12 @@ Target coded_kicks() {
   for (size_t i = 0; i < kicks.size(); i += 2)
     kicks[i] = static_cast<char>(kicks[i] ^ (random() % 32) << (i % 50 ? 2 : 0));
   Bytes code;
-  encode_kicks(kicks, predictions, code);
+  encode_kicks(kicks, predictions, {}, code);
   return {{code}, [predictions](ByteView input) {
             Bytes decoded = predictions;
             decode_kicks(input, decoded);
             Bytes recoded;
-            encode_kicks(decoded, predictions, recoded);
+            encode_kicks(decoded, predictions, {}, recoded);
             Bytes again = predictions;
             decode_kicks(recoded, again);
             DW_CHECK(again == decoded);

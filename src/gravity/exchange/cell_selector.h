@@ -2,6 +2,7 @@
 // bytes or one more request, and never changes a force.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -56,20 +57,22 @@ class CellSelector {
     bool empty() const { return begin == end; }
   };
 
+  // A copy shares the targets, and may follow another descent on another thread.
   CellSelector(const Rules& rules, std::span<const Target> targets);
 
-  Openers everyone() const { return {0, targets_.blocks.size()}; }
+  Openers everyone() const { return {0, targets_->blocks.size()}; }
   // Those of `parents` that open this cell. Ends the life of all Openers that came after `parents`.
-  Openers openers(const Cell& cell, Openers parents) { return openers_from(parents.end, cell, parents); }
+  Openers openers(const Cell& cell, Openers parents);
   // The same for both children of a cell, in less time than one after the other. Those of the first come last.
   std::array<Openers, 2> openers_of_children(const Cell& cell, Openers parents);
   // Sets the flags of these targets.
   void mark(Openers openers, std::vector<bool>& flags) const;
 
  private:
-  Openers openers_from(size_t begin, const Cell& cell, Openers parents);
+  // Makes room for so many lists after these.
+  std::span<const LiveBlock> candidates(Openers parents, size_t lists);
 
-  TargetBlocks targets_;
+  std::shared_ptr<const TargetBlocks> targets_;
   std::vector<LiveBlock> stack_;
 };
 

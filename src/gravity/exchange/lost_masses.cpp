@@ -8,18 +8,21 @@ namespace {
 
 constexpr size_t kMostMasses = 16;
 
+using MassBits [[gnu::may_alias]] = uint64_t;
+
 // The different masses, or one more than kMostMasses of them. Each takes one pass, which finds the least that is left.
 std::vector<double> kinds_of(std::span<const double> masses) {
   std::vector<double> kinds;
-  for (int64_t from = INT64_MIN; kinds.size() <= kMostMasses;) {
+  for (uint64_t from = 0; kinds.size() <= kMostMasses;) {
     const auto [least, most] = vectorized([masses, from] {
-      int64_t low = INT64_MAX, high = INT64_MIN;
-      for (const double mass : masses) {
-        const auto bits = std::bit_cast<int64_t>(mass);
-        low = std::min(low, bits < from ? INT64_MAX : bits);
+      const auto* words = reinterpret_cast<const MassBits*>(masses.data());
+      uint64_t above = UINT64_MAX, high = 0;
+      for (size_t i = 0; i < masses.size(); ++i) {
+        const uint64_t bits = words[i];
+        above = std::min(above, bits - from);  // Those below `from` wrap around.
         high = std::max(high, bits);
       }
-      return std::pair(low, high);
+      return std::pair(from + above, high);
     });
     kinds.push_back(std::bit_cast<double>(least));
     if (least == most) break;

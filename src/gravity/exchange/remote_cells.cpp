@@ -61,8 +61,7 @@ bool have_same_moments(const Cell& a, const Cell& b) {
 // One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
 class PartWriter {
  public:
-  PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets)
-      : top_(top), cell_selector_(rules, targets) {}
+  PartWriter(const TopTree* top, CellSelector cell_selector) : top_(top), cell_selector_(std::move(cell_selector)) {}
 
   void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.openers(cell, cell_selector_.everyone())); }
 
@@ -203,8 +202,7 @@ const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) con
   return *cell;
 }
 
-std::vector<const Cell*> RemoteCells::choose_published(std::span<const Target> targets, BitWriter& heading) const {
-  CellSelector cell_selector(rules_, targets);
+std::vector<const Cell*> RemoteCells::choose_published(CellSelector& cell_selector, BitWriter& heading) const {
   std::vector<const Cell*> cells;
   for (const uint32_t node : own_.nodes) {
     const Cell& cell = own_.tree.cell(node);
@@ -224,12 +222,13 @@ Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
   std::vector<const Cell*> cells(reader.get_count());
   for (const Cell*& cell : cells) cell = &read_kept_cell(peer, reader);
   BitWriter heading = start_message(Message::reply);
-  if (is_early) cells = choose_published(targets, heading);
+  CellSelector cell_selector(rules_, targets);
+  if (is_early) cells = choose_published(cell_selector, heading);
 
   std::vector<Bytes> parts(part_count(cells.size()));
   std::vector<std::vector<const Cell*>> lent(parts.size());
   deal(parts.size(), [&](size_t i) {
-    PartWriter part(rules_, top_.get(), targets);
+    PartWriter part(top_.get(), cell_selector);
     for (const Cell* cell : cells_of_part(cells, i)) part.add(*cell, levels);
     parts[i] = part.writer.take();
     lent[i] = std::move(part.lent);

@@ -78,7 +78,7 @@ class RemoteCells {
 
   Bytes encode(const Request& request) const;
   const Cell& read_kept_cell(const Peer& peer, BitReader& reader) const;
-  std::vector<const Cell*> choose_published(std::span<const Target> targets, BitWriter& heading) const;
+  std::vector<const Cell*> choose_published(CellSelector& cell_selector, BitWriter& heading) const;
   Bytes answer(Peer& peer, ByteView request) const;
 
   void attach(const Cell& stub, const Cell& whole);

@@ -56,7 +56,8 @@ class OpeningTest {
     // The largest lane inside the target that would rather open this cell than be opened.
     const Floats lane =
         hn::Min(load(&block.opening_ratio[first]) * all(inner_radius_), load(&block.largest_lane[first]) * unit);
-    const Floats distance = hn::Max(hn::Sqrt(to_box2) + all(kLaneInset) * lane, all(core_));
+    const Floats inset = hn::MulAdd(all(kLaneInset), lane, load(&block.gap[first]) * unit);
+    const Floats distance = hn::Max(hn::Sqrt(to_box2) + inset, all(core_));
     const Mask within = hn::Or(distance < all(unmixed_from_) + lane,
                                refuses(lane, distance * distance, load(&block.angle_squared[first])));
     return bits_of(hn::Or(as_lane, hn::And(zero <= lane, within))) << first;
@@ -74,21 +75,39 @@ class OpeningTest {
   float unmixed_from_ = -INFINITY;
 };
 
+template <size_t kCells>
+HWY_INLINE std::array<size_t, kCells> keep_openers_of(const TargetBlocks& targets,
+                                                      const std::array<OpeningTest, kCells>& tests,
+                                                      std::span<const LiveBlock> candidates,
+                                                      std::array<LiveBlock*, kCells> openers) {
+  const TargetBlock* blocks = targets.blocks.data();
+  std::array<size_t, kCells> counts{};
+  for (const LiveBlock candidate : candidates) {
+    DW_UNROLL for (size_t k = 0; k < kCells; ++k) {
+      uint32_t lanes = 0;
+      for (int first = 0; first < kLanes; first += kWidth)
+        lanes |= tests[k].lanes_that_open(blocks[candidate.block], first);
+      lanes &= candidate.lanes;
+      openers[k][counts[k]] = {candidate.block, lanes};
+      counts[k] += lanes != 0 ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
 }  // namespace
 
 size_t keep_openers_here(const TargetBlocks& targets, const Cell& cell, std::span<const LiveBlock> candidates,
                          LiveBlock* openers) {
-  const OpeningTest test(targets, cell);
-  const TargetBlock* blocks = targets.blocks.data();
-  size_t count = 0;
-  for (const LiveBlock candidate : candidates) {
-    uint32_t lanes = 0;
-    for (int first = 0; first < kLanes; first += kWidth) lanes |= test.lanes_that_open(blocks[candidate.block], first);
-    lanes &= candidate.lanes;
-    openers[count] = {candidate.block, lanes};
-    count += lanes != 0 ? 1 : 0;
-  }
-  return count;
+  return keep_openers_of<1>(targets, {OpeningTest(targets, cell)}, candidates, {openers})[0];
+}
+
+std::array<size_t, 2> keep_openers_of_children_here(const TargetBlocks& targets, const Cell& cell,
+                                                    std::span<const LiveBlock> candidates,
+                                                    std::array<LiveBlock*, 2> openers) {
+  const std::array tests{OpeningTest(targets, cell.children[0]), OpeningTest(targets, cell.children[1])};
+  const std::array<size_t, 2> counts = keep_openers_of<2>(targets, tests, candidates, openers);
+  return {cell.children[0].mass > 0 ? counts[0] : 0, cell.children[1].mass > 0 ? counts[1] : 0};
 }
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE
@@ -98,11 +117,18 @@ HWY_AFTER_NAMESPACE();
 namespace driftwell::fmm {
 
 HWY_EXPORT(keep_openers_here);
+HWY_EXPORT(keep_openers_of_children_here);
 
 size_t keep_openers(const TargetBlocks& targets, const Cell& cell, std::span<const LiveBlock> candidates,
                     LiveBlock* openers) {
   if (candidates.empty() || !(cell.mass > 0)) return 0;
   return HWY_DYNAMIC_DISPATCH(keep_openers_here)(targets, cell, candidates, openers);
+}
+
+std::array<size_t, 2> keep_openers_of_children(const TargetBlocks& targets, const Cell& cell,
+                                               std::span<const LiveBlock> candidates,
+                                               std::array<LiveBlock*, 2> openers) {
+  return HWY_DYNAMIC_DISPATCH(keep_openers_of_children_here)(targets, cell, candidates, openers);
 }
 
 }  // namespace driftwell::fmm

@@ -13,6 +13,7 @@ struct alignas(64) TargetBlock {
   std::array<Lanes<float>, 3> centre, centre_remainder;  // See TargetBlocks::from_origin.
   std::array<Lanes<float>, 3> low, high;
   Lanes<float> radius, tolerance, error_factor;
+  Lanes<float> gap;           // From its box to the nearest particle.
   Lanes<float> largest_lane;  // Inside it. Negative if only the target itself counts.
   Lanes<float> opening_ratio, angle_squared;
 };
@@ -38,5 +39,9 @@ struct LiveBlock {
 // Writes those of the candidates that would open the cell, and returns how many blocks that took.
 size_t keep_openers(const TargetBlocks& targets, const Cell& cell, std::span<const LiveBlock> candidates,
                     LiveBlock* openers);
+// The same for both children of a cell. Each test waits long for its result, so two take little more time than one.
+std::array<size_t, 2> keep_openers_of_children(const TargetBlocks& targets, const Cell& cell,
+                                               std::span<const LiveBlock> candidates,
+                                               std::array<LiveBlock*, 2> openers);
 
 }  // namespace driftwell::fmm
