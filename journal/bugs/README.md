@@ -596,6 +596,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A run that began under a wrong date could not be resumed](run-begun-under-a-wrong-date.md)
 - [A server that started under a wrong date stayed out](start-under-a-wrong-date.md)
 - [A machine that woke from a suspend took its old view for a fresh one](suspend-kept-an-old-view-fresh.md)
+- [A server that woke from a pause answered from a deleted run](woken-server-answers-from-a-deleted-run.md)
 - [A `trust-disks` that was signed with a fast clock outranked later ones](trust-disks-from-the-future.md)
 - [A server that was cut off called a valid token wrong](valid-token-called-wrong.md)
 - [One wrong clock blocked the operator's commands](wrong-clock-blocks-commands.md)

@@ -27,7 +27,7 @@ Authenticator::Authenticator(const AccessList& access, const Clock& clock, ViewS
 
 Authenticated Authenticator::authenticate(const RequestHead& head) {
   // This is read first, since the records may change while they are searched.
-  const bool knows_all_tokens = view_()->is_surely_newer_than(kSureOfTokensFor, clock_.now());
+  const bool knows_all_tokens = view_()->has_heard_within(kSureOfTokensFor, clock_.now());
   try {
     return is_signed(head.authorization) ? by_signature(head) : by_token(head);
   } catch (const DataError& error) {

@@ -46,12 +46,13 @@ void CommitFollower::make_room(ServerId from, const pb::ClusterConfig& config) {
 }
 
 void CommitFollower::publish() {
-  ViewPublisher::Status status{.leader = parts_.voter.leader(), .blocked_reason = parts_.search.blocked_reason()};
+  parts_.freshness.review();
+  ViewPublisher::Status status{.leader = parts_.voter.leader(),
+                               .last_heard = parts_.freshness.current_at(),
+                               .blocked_reason = parts_.search.blocked_reason()};
   if (roles_.in_open_epoch()) {
     status.plan = session()->plan();
     status.blocked_reason = session()->blocked_reason();
-    if (session()->confirmed() && !parts_.pauses.may_have_missed_news()) status.last_heard = session()->last_heard();
-    status.recent_pause = parts_.pauses.recent_pause();
   }
   if (!parts_.disk.is_fit()) {
     status.blocked_reason.why = "this server has given up its work, as " + parts_.disk.why_unfit();
@@ -59,7 +60,8 @@ void CommitFollower::publish() {
     if (status.blocked_reason.why.empty())
       status.blocked_reason.why = "this server's disk is full, so it can store no steps";
   }
-  if (status.last_heard != Instant{} && !parts_.forks.is_in_fork()) metadata_.note_up_to_date(status.last_heard);
+  if (status.last_heard > parts_.publisher.draft().last_heard && !parts_.forks.is_in_fork())
+    metadata_.note_up_to_date(status.last_heard);
   // It may have learned of members in an election, and must link to them before anything can be committed.
   if (metadata_.config() != parts_.publisher.draft().config && !roles_.in_open_epoch() &&
       context_.options.on_member_keys) {

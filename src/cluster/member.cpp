@@ -1,5 +1,7 @@
 #include "cluster/member.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/log_rules.h"
@@ -27,7 +29,9 @@ Member::Member(Environment environment, NodeOptions options)
 
 void Member::tick() {
   const Instant now = context_.now();
-  const auto [interval, was_paused] = pauses_.tick();
+  const Duration interval = now - std::exchange(ticked_, now);
+  const bool was_paused = interval > context_.options.timing.tick + context_.suspicion_timeout / 2;
+  if (was_paused) spdlog::warn("This server stood still for {:.1f} s", seconds(interval));
   context_.clock.after(context_.options.timing.tick, [this] { tick(); });
   leader_client_.tick(leader());
   roles_.end_lapsed_trust();
@@ -48,6 +52,7 @@ void Member::tick() {
       forks_.call_roll(*session()->plan(), [this] { return join_request().node_status(); });
     }
     roles_.seek_leader();
+    freshness_.review();
   }
   if (publisher_.is_due()) commits_.publish();
   roles_.check_invariants();
@@ -237,7 +242,10 @@ void Member::follow(ServerId leader, Epoch epoch) {
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
   const Session::Parts parts{context_, metadata_, backlog_, store_worker_, domains_, auditor_, own_speed_, step_pace_};
-  roles_.follow(leader, [&] { return std::make_unique<Session>(parts, epoch, leader, std::move(handlers)); });
+  roles_.follow(leader, [&] {
+    freshness_.promised();
+    return std::make_unique<Session>(parts, epoch, leader, std::move(handlers));
+  });
 }
 
 // ---- What the session and the disk report ----

@@ -26,8 +26,8 @@ void Clients::start() {
   ask(*host, question, [this, question](const HttpResponse& response) { follow_up(question, response); });
 }
 
-void Clients::ask_about(Host& host, RunRecord& run, uint64_t step) {
-  ask(host, {&run, run_id_text(run.id()), std::to_string(step)}, [](const HttpResponse&) {});
+void Clients::ask_about(Host& host, RunRecord& run, uint64_t step, std::function<void(const HttpResponse&)> done) {
+  ask(host, {&run, run_id_text(run.id()), std::to_string(step)}, std::move(done));
 }
 
 int Clients::await_sums(Host& host, RunRecord& run, uint64_t step, Duration limit) {

@@ -14,7 +14,9 @@ class Clients {
   // Requests come now and then from here on.
   void start();
   // Sends one request for the step.
-  void ask_about(Host& host, RunRecord& run, uint64_t step);
+  void ask_about(
+      Host& host, RunRecord& run, uint64_t step,
+      std::function<void(const HttpResponse&)> done = [](const HttpResponse&) {});
   // The same for its sums, and lets time pass until the answer comes. Returns its status, or 0 if the time is up.
   int await_sums(Host& host, RunRecord& run, uint64_t step, Duration limit);
   // Ends the requests. In a pool that has healed, each of these servers must give a 200 for the run's latest step and a

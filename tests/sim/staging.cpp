@@ -231,6 +231,49 @@ class Stage : Actors {
     world.timeline.run(10s);
   }
 
+  // One or two servers stand still while a run is deleted. They wake to the heartbeats that have waited for them, and
+  // to each other's, but hear nothing from the rest. The leader may be among them.
+  void wake_after_a_deletion() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 5);
+    RunRecord& doomed = admin.add_branch(run_, 0, 0.5);
+    admin.submit(doomed);
+    advance(doomed, 3);
+    std::vector<Host*> sleepers = followers(chance.between(size_t{1}, size_t{2}));
+    if (chance.happens(0.5)) sleepers.front() = &leader();
+    for (Host* host : sleepers)
+      await("answer", [&] { return clients.await_sums(*host, doomed, doomed.first(), 5s) == 200; });
+
+    HostSet asleep;
+    HostSet awake;
+    for (Host& host : world.hosts) (std::ranges::count(sleepers, &host) > 0 ? asleep : awake).insert(host.id);
+    for (Host* host : sleepers) host->pause();
+    world.timeline.run(400ms);
+    world.fabric.cut({asleep, awake});
+    world.fabric.cut({awake, asleep});
+    advance(run_, 2 * kStepsInFlight);
+    doomed.given_up = true;
+    pb::Command deletion;
+    deletion.set_delete_run(true);
+    deletion.set_run(doomed.id());
+    const auto is_confirmed = std::make_shared<bool>();
+    await("delete the run", [&] {
+      admin.ask(deletion, [is_confirmed] { *is_confirmed = true; });
+      return world.timeline.run(1s, [&] { return *is_confirmed; });
+    });
+
+    for (Host* host : sleepers) host->resume();
+    for (int turn = 0; turn < 30; ++turn) {
+      for (Host* host : sleepers) {
+        clients.ask_about(*host, doomed, doomed.first(), [host](const HttpResponse& response) {
+          require(response.status != 200, "{} answers from a deleted run", host->name());
+        });
+      }
+      world.timeline.run(100ms);
+    }
+    world.timeline.run(10s);
+  }
+
   // Two of four servers are being removed, and each is also asked to drain, which the pool must refuse.
   void refuse_drains_during_removals() {
     advance(run_, 12);
@@ -1997,6 +2040,13 @@ const std::map<std::string, Situation>& situations() {
       {"latest-across-a-cut", {.play = &Stage::ask_latest_across_a_cut, .serves_requests = false}},
       {"revoked-during-a-replay",
        {&Stage::revoke_during_replay, [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},
+      {"woken-after-a-deletion",
+       {&Stage::wake_after_a_deletion,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 5, 0);
+          scenario.job.run.set_copies(3);
+          scenario.timing.retention = Timing().retention;
+        }}},
       {"replaced-leader-at-rest", {&Stage::wake_leader_replaced_at_rest}},
       {"replaced-leader", {&Stage::wake_replaced_leader}}};
   return kSituations;

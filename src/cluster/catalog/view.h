@@ -55,8 +55,7 @@ struct PoolView {
   RunId selected = 0;  // The default run (runs.h), unless `for_run` chose another.
 
   ServerId leader = 0;                   // 0 while there is none.
-  Instant last_heard{};                  // From a leader with a majority.
-  Duration pause_before_heard{};         // See PauseWatch::recent_pause.
+  Instant last_heard{};                  // From a leader with a majority. See cluster/freshness.h.
   std::shared_ptr<const Plan> plan;      // The newest known, of the active run. Never null, but may be empty.
   std::string waiting;                   // Why the active run cannot advance, in words; empty if it can.
   std::vector<std::string> waiting_for;  // The servers whose return would help.
@@ -65,10 +64,8 @@ struct PoolView {
   std::map<RunId, std::vector<Sighting>> sightings;
 
   bool has_heard_within(Duration time, Instant now) const { return caught_up && now - last_heard <= time; }
-  // The same, even if what it heard last had waited out a pause of its own.
-  bool is_surely_newer_than(Duration age, Instant now) const { return has_heard_within(age - pause_before_heard, now); }
   // Whether this server may answer for the pool at all.
-  bool is_in_touch(Instant now) const { return is_surely_newer_than(kViewLasts, now); }
+  bool is_in_touch(Instant now) const { return has_heard_within(kViewLasts, now); }
 
   // Its ID is 0 if the pool has no such run.
   const pb::Run& run() const;

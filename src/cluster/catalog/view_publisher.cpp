@@ -59,10 +59,7 @@ void ViewPublisher::publish(Status status) {
   draft_.logged_config = metadata_.config();
   draft_.leader = status.leader;
   if (status.plan) draft_.plan = std::move(status.plan);
-  const Instant sure_at =
-      std::max(draft_.last_heard - draft_.pause_before_heard, status.last_heard - status.recent_pause);
-  draft_.last_heard = std::max(draft_.last_heard, status.last_heard);
-  draft_.pause_before_heard = draft_.last_heard - sure_at;
+  draft_.last_heard = status.last_heard;
   note_sightings();
   if (!draft_.caught_up) draft_.selected = default_run(*draft_.config, {}).id();
   draft_.waiting = std::move(status.blocked_reason.why);

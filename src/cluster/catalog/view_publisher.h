@@ -18,7 +18,6 @@ class ViewPublisher {
     ServerId leader = 0;
     std::shared_ptr<const Plan> plan;  // Null keeps the last.
     Instant last_heard{};              // When it was last sure to be in a working epoch.
-    Duration recent_pause{};
     BlockedReason blocked_reason;
   };
 

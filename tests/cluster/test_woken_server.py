@@ -5,7 +5,6 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.known_issue import known_issue
 from support.program import wait_until
 from support.stored_steps import pool_of
 
@@ -47,5 +46,4 @@ def test_a_woken_server_does_not_answer_from_a_deleted_run(tmp_path):
             labs.operate("delete", "x")
             deleted, newest = newest, submit(labs, seed)
             answering = runs_that_answer_on_waking(labs, sleepers)
-            with known_issue("woken-server-answers-from-a-deleted-run", always=False):
-                assert deleted not in answering
+            assert deleted not in answering
