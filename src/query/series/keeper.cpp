@@ -144,21 +144,27 @@ void SeriesKeeper::call_keepers(const std::vector<SeriesOrder>& orders) {
 }
 
 // Reads the next few files of the whole series that this server keeps. One that lacks rows stays in memory, which is
-// how `has_lost_a_copy` learns of it. `orders` rise by their IDs.
+// how `has_lost_a_copy` learns of it. A spare copy in memory is read too, since it may stand in for a keeper that
+// leaves. `orders` rise by their IDs.
 void SeriesKeeper::scrub(const std::vector<SeriesOrder>& orders, ServerId self) {
   const uint64_t most = std::max<uint64_t>(kLeastScrubbedAtOnce, stored_bytes_ / (kScrubRound / kTidyEvery));
   uint64_t bytes = 0;
   for (const SeriesOrder& order : orders) {
     const SeriesId id = order.state.id();
-    if (id <= scrubbed_ || order.state.stage() != State::WHOLE || std::ranges::count(order.state.keepers(), self) == 0)
-      continue;
-    if (bytes >= most) return;
-    bytes += std::max(order.state.bytes(), kBytesToOpenAFile);
-    scrubbed_ = id;
+    if (id <= scrubbed_ || order.state.stage() != State::WHOLE) continue;
+    const bool keeps = std::ranges::count(order.state.keepers(), self) > 0;
     std::unique_lock lock(mutex_);
     const bool was_known = copies_.contains(id);
     lock.unlock();
+    if (!keeps && !was_known) continue;
+    if (bytes >= most) return;
+    bytes += std::max(order.state.bytes(), kBytesToOpenAFile);
+    scrubbed_ = id;
     try {
+      if (!keeps) {
+        reload_spare_copy(id);
+        continue;
+      }
       std::shared_ptr<RowFile> rows = rows_of(order);
       if (was_known) rows->reload();
       if (!rows->is_whole()) spdlog::warn("{} is damaged, so its rows are fetched again", path_of(id).string());
@@ -171,6 +177,17 @@ void SeriesKeeper::scrub(const std::vector<SeriesOrder>& orders, ServerId self) 
     }
   }
   scrubbed_ = 0;
+}
+
+// Unlike `rows_of`, this is no use of the copy that would make it last longer.
+void SeriesKeeper::reload_spare_copy(SeriesId id) {
+  std::unique_lock opening(opening_);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<RowFile> rows = copies_.contains(id) ? copies_[id].rows : nullptr;
+  lock.unlock();
+  const std::shared_ptr<RowFile> handle = rows ? RowFile::open(rows) : nullptr;
+  opening.unlock();
+  if (handle) handle->reload();
 }
 
 uint64_t SeriesKeeper::count_missing_rows(const SeriesOrder& order, std::vector<ServerId> servers, size_t copies) {

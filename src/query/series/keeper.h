@@ -62,6 +62,7 @@ class SeriesKeeper {
   bool has_lost_a_copy(const PoolView& view, const SeriesOrder& order);
   void call_keepers(const std::vector<SeriesOrder>& orders);
   void scrub(const std::vector<SeriesOrder>& orders, ServerId self);
+  void reload_spare_copy(SeriesId id);
   void tidy(ServerId self, Duration spare_copy_lasts);
   void compute(const SeriesOrder& order, const Asker& asker);
 
