@@ -65,6 +65,7 @@ struct QueryService::Parts {
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         digests(watch, client, net.tree, config.digests_folder, config.seed),
+        mass_models(watch, config.limit_bytes),
         catalogues(watch, config.limit_bytes),
         memory(threads, MemoryAccount::of_process(), config.limit_bytes),
         pool{watch, client, commands, digests, mass_models, catalogues, memory, 0, particles_in_later_scan(config)},
@@ -173,7 +174,7 @@ struct QueryService::Parts {
   QueryEngine engine;
   EngineClient client;
   DigestLog digests;
-  MassModels mass_models{watch};
+  MassModels mass_models;
   Catalogues catalogues;
   AnswerMemory memory;
   const PoolAccess pool;
@@ -298,6 +299,8 @@ std::vector<Route> QueryService::routes() {
   add_question("profile", ask_profile);
   add_question("histogram", ask_histogram);
   add_question("projection", ask_projection);
+  add_question("shape", ask_shape);
+  add_question("pattern-speed", ask_pattern_speed);
   add_question("centres", ask_centres);
   add_question("bound", ask_bound);
   add(
