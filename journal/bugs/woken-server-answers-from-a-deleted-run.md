@@ -7,7 +7,7 @@
 **The cause.** Heartbeats that had waited in the socket counted as hearing a leader now, and so did those of a neighbour that had stood still too.
 A server did allow for its own pauses, but only in some uses of that time, and only for four timeouts. It knew nothing of a pause of its neighbour or its link.
 
-**The fix.** Heartbeats now only extend a chain that begins with a round trip through a majority (`src/cluster/freshness.h`). Any gap in them, of over half a suspicion timeout and one heartbeat, breaks the chain.
+**The fix.** Heartbeats now only extend a chain that begins with a round trip through a majority (`src/cluster/heartbeat_chain.h`). Any gap in them, of over half a suspicion timeout and one heartbeat, breaks the chain.
 The server then asks for a read barrier, and its view ages until it has that barrier's append. Meanwhile a query asks a majority itself. All uses of the view's age now share this one time, and `PauseWatch` is deleted.
 
 | Rejected | Why |

@@ -46,9 +46,9 @@ void CommitFollower::make_room(ServerId from, const pb::ClusterConfig& config) {
 }
 
 void CommitFollower::publish() {
-  parts_.freshness.review();
+  parts_.heartbeats.review();
   ViewPublisher::Status status{.leader = parts_.voter.leader(),
-                               .last_heard = parts_.freshness.current_at(),
+                               .last_heard = parts_.heartbeats.current_at(),
                                .blocked_reason = parts_.search.blocked_reason()};
   if (roles_.in_open_epoch()) {
     status.plan = session()->plan();

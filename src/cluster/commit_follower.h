@@ -2,7 +2,7 @@
 // from which queries read. Nothing that is only accepted reaches either. Used on the loop.
 #pragma once
 
-#include "cluster/freshness.h"
+#include "cluster/heartbeat_chain.h"
 #include "cluster/roles.h"
 #include "cluster/self_description.h"
 
@@ -18,7 +18,7 @@ class CommitFollower {
     const LeaderSearch& search;
     const DiskFitness& disk;
     const ForkWatch& forks;
-    Freshness& freshness;
+    HeartbeatChain& heartbeats;
     StoreWorker& store_worker;
     RetentionWindow& retention_window;
     ViewPublisher& publisher;

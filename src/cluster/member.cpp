@@ -52,7 +52,7 @@ void Member::tick() {
       forks_.call_roll(*session()->plan(), [this] { return join_request().node_status(); });
     }
     roles_.seek_leader();
-    freshness_.review();
+    heartbeats_.review();
   }
   if (publisher_.is_due()) commits_.publish();
   roles_.check_invariants();
@@ -243,7 +243,7 @@ void Member::follow(ServerId leader, Epoch epoch) {
                              [this] { refused(); }};
   const Session::Parts parts{context_, metadata_, backlog_, store_worker_, domains_, auditor_, own_speed_, step_pace_};
   roles_.follow(leader, [&] {
-    freshness_.promised();
+    heartbeats_.promised();
     return std::make_unique<Session>(parts, epoch, leader, std::move(handlers));
   });
 }

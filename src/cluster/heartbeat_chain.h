@@ -16,9 +16,9 @@
 
 namespace driftwell {
 
-class Freshness {
+class HeartbeatChain {
  public:
-  Freshness(Context& context, const Roles& roles, const ViewPublisher& publisher, LeaderClient& leader_client)
+  HeartbeatChain(Context& context, const Roles& roles, const ViewPublisher& publisher, LeaderClient& leader_client)
       : context_(context), roles_(roles), publisher_(publisher), leader_client_(leader_client) {}
 
   // A new session has begun.

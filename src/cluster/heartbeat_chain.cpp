@@ -1,16 +1,16 @@
-#include "cluster/freshness.h"
+#include "cluster/heartbeat_chain.h"
 
 #include "net/params.h"
 
 namespace driftwell {
 
-void Freshness::promised() {
+void HeartbeatChain::promised() {
   heard_ = context_.now();
   broken_at_.reset();
   barrier_.reset();
 }
 
-void Freshness::review() {
+void HeartbeatChain::review() {
   const Session* session = roles_.session();
   if (!session || session->closed()) return;
   // There are no heartbeats before the first plan, but this server must not stand still meanwhile.
@@ -29,7 +29,7 @@ void Freshness::review() {
   if (broken_at_ && !barrier_) ask_for_barrier(session->leader());
 }
 
-void Freshness::ask_for_barrier(ServerId leader) {
+void HeartbeatChain::ask_for_barrier(ServerId leader) {
   context_.event("view checked after a gap");
   barrier_ = {.asked = context_.now()};
   pb::Command command;
