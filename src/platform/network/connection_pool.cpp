@@ -39,6 +39,7 @@ ConnectionPool::ConnectionPool(const Clock& clock, const Credentials& credential
       resolver_(clock, context),
       acceptor_(*context),
       room_timer_(*context),
+      stripe_dials_(config.max_stripes, stripes::kDialsOfAServerPerSecond),
       last_tick_(clock.now()) {
   greeting_.set_name(credentials.identity().name);
   greeting_.set_lab(credentials.identity().lab);
@@ -97,6 +98,7 @@ void ConnectionPool::tick() {
 
   for (auto next = links_.begin(); next != links_.end();) tend(*(next++)->second);
   limit_unfinished_packets();
+  tend_stripes();
   if (now >= next_review_) {
     next_review_ = now + kBeat;
     for (auto next = links_.begin(); next != links_.end();) review(*(next++)->second);
@@ -135,11 +137,12 @@ void ConnectionPool::watch_queues() {
   for (const auto& [id, peer] : peers_) {
     if (!peer.link) continue;
     Link& link = *peer.link;
-    const TcpDelivery& delivery = link.delivery();
+    const TcpDelivery& delivery = link.bundle->striper().delivery();
     queues.push_back({.lab = link.identity->lab, .is_full = delivery.queueing_delay() > long_queue});
     if (clock_.now() - link.last_packet > kInUseFor) continue;
     const bool is_timed =
-        delivery.is_known() && clock_.now() - std::max(link.last_acknowledgement(), link.last_read()) <= kInUseFor;
+        delivery.is_known() &&
+        clock_.now() - std::max(link.bundle->striper().last_acknowledgement(), link.last_read()) <= kInUseFor;
     if (std::exchange(link.retransmissions, delivery.retransmissions) != delivery.retransmissions) {
       link.lossy_until = clock_.now() + kLossRemembered;
     }
@@ -159,11 +162,12 @@ void ConnectionPool::publish_state_of_links() {
   for (const auto& [id, peer] : peers_) {
     if (!peer.link) continue;
     Link& link = *peer.link;
-    const uint64_t due = std::exchange(link.written_by_last_tick, link.window().written());
-    const bool keeps_up =
-        link.delivery().is_known() && link.window().acknowledged() >= due && !peer.outbox.has_older_than(now - kTick);
+    const Striper& striper = link.bundle->striper();
+    const uint64_t due = std::exchange(link.written_by_last_tick, striper.window().written());
+    const bool keeps_up = striper.delivery().is_known() && striper.window().acknowledged() >= due &&
+                          !peer.outbox.has_older_than(now - kTick);
     if (keeps_up && fresh(&link) && now >= peer.may_have_lost_until) delivered.push_back(id);
-    const Duration stall = link.delivery().expected_stall();
+    const Duration stall = striper.delivery().expected_stall();
     if (stall > Duration{} && now - link.last_packet <= 2 * kStale) stalls[id] = stall;
   }
   const std::lock_guard lock(counters_.mutex);
@@ -185,31 +189,39 @@ bool ConnectionPool::fresh(const Link* link) const {
 }
 
 void ConnectionPool::pump(Peer& peer) {
-  if (!fresh(peer.link) || !peer.link->writable()) return;
-  const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
-  if (peer.outbox.empty()) return;
-  peer.link->update_window();
-  const size_t room = held_back ? 0 : peer.link->window().room();
-  Frame frame = room > 0 ? peer.outbox.next_frame(Lane::background, room) : peer.outbox.next_frame(Lane::control);
-  if (!held_back && frame.empty()) await_room(peer);
-  has_held_back_ |= held_back && !peer.outbox.empty(Lane::store);
-  if (frame.empty()) return;
-  if (std::exchange(peer.link->owes_question, false)) frame.insert(frame.begin(), beat_frame(Beat::asking).front());
-  peer.link->last_packet = clock_.now();
-  const size_t bytes = peer.link->write(std::move(frame));
+  if (peer.link) pump(*peer.link);
+}
+
+void ConnectionPool::pump(Link& link) {
+  Peer& peer = peer_of(link.peer);
+  Outbox& outbox = peer.link == &link && fresh(&link) ? peer.outbox : no_packets_;
+  const bool had_packets = !outbox.empty();
+  if (!had_packets && !link.bundle->has_work()) return;
+
+  const bool is_limited = config_.bytes_per_second > 0;
+  const bool held_back = is_limited && allowance_bytes_ <= 0;
+  const bool was_writable = link.writable();
+  const bool asks = was_writable && !outbox.empty(Lane::control) && std::exchange(link.owes_question, false);
+  const size_t most_bytes = held_back ? 0 : is_limited ? kFrameBytes : SIZE_MAX;
+  const size_t bytes = link.bundle->send(asks ? beat_frame(true) : Frame{}, outbox, most_bytes);
   counters_.bytes_sent += bytes;
-  if (config_.bytes_per_second > 0) allowance_bytes_ -= static_cast<double>(bytes);
+  if (is_limited) allowance_bytes_ -= static_cast<double>(bytes);
+  if (had_packets && bytes > 0) link.last_packet = clock_.now();
+  has_held_back_ |= held_back && !outbox.empty(Lane::store);
+
+  const bool lacks_room = had_packets && bytes == 0 && !held_back && (was_writable || link.bundle->stripes() > 0);
+  if (lacks_room || link.bundle->striper().is_watchful()) await_room(link);
 }
 
 // The kernel gives no signal when bytes are acknowledged.
-void ConnectionPool::await_room(const Peer& peer) {
+void ConnectionPool::await_room(Link& link) {
   const bool is_first = awaiting_room_.empty();
-  awaiting_room_.insert(peer.id);
+  awaiting_room_.insert(&link);
   if (!is_first) return;
   room_timer_.expires_after(kLookForRoomEvery);
   room_timer_.async_wait([this](const boost::system::error_code& cancelled) {
     if (cancelled) return;
-    for (const ServerId id : std::exchange(awaiting_room_, {})) pump(peer_of(id));
+    for (Link* waiting : std::exchange(awaiting_room_, {})) pump(*waiting);
   });
 }
 
@@ -218,13 +230,15 @@ void ConnectionPool::tend(Link& link) {
   if (now - std::max(link.last_read(), awake_since_) > kDead) return retire(link);
   if (!link.identity) return;
   if (now - link.last_packet > kIdle) return retire(link);
-  if (link.window().outstanding() > 0) link.update_window();
+  if (link.bundle->striper().window().outstanding() > 0) link.bundle->striper().look(now);
+  link.bundle->tend(awake_since_);
+  if (link.bundle->has_work()) pump(link);
   // A question can be slow to come behind a long packet, which a new link would have to carry again.
-  if (link.unfinished_bytes() == 0) link.between_packets = now;
-  const bool is_due = link.owes_question || link.owes_beat() || now - link.last_write() >= kQuiet ||
+  if (link.bundle->unfinished_bytes() == 0) link.between_packets = now;
+  const bool is_due = link.owes_question || link.owes_beat || now - link.last_write() >= kQuiet ||
                       now - std::max(link.last_write(), link.between_packets) >= kBeat;
   if (!is_due || !link.writable()) return;
-  counters_.bytes_sent += link.write(beat_frame(std::exchange(link.owes_question, false) ? Beat::asking : Beat::plain));
+  counters_.bytes_sent += link.write(beat_frame(std::exchange(link.owes_question, false)));
 }
 
 void ConnectionPool::review(Link& link) {
@@ -239,7 +253,7 @@ void ConnectionPool::review(Link& link) {
 void ConnectionPool::limit_unfinished_packets() {
   std::multimap<size_t, Link*> by_size;
   for (const auto& [link, owned] : links_) {
-    if (link->identity && link->unfinished_bytes() > 0) by_size.emplace(link->unfinished_bytes(), link);
+    if (link->identity && link->bundle->unfinished_bytes() > 0) by_size.emplace(link->bundle->unfinished_bytes(), link);
   }
   std::map<std::string, size_t> bytes_of_lab;
   for (const auto& [bytes, link] : by_size) {
@@ -259,13 +273,15 @@ void ConnectionPool::tend(Peer& peer) {
   if (now >= peer.next_dial && addresses_.contains(peer.id)) keep_dialling(peer);
 }
 
+void ConnectionPool::on_bytes(Link& link, ByteView bytes) { link.bundle->take(bytes); }
+
 void ConnectionPool::on_packet(Link& link, Lane lane, Packet packet) {
   link.last_packet = clock_.now();
   events_.packet(link.peer, lane, std::move(packet));
 }
 
 void ConnectionPool::on_writable(Link& link) {
-  if (link.identity) pump(peer_of(link.peer));
+  if (link.identity) pump(link);
 }
 
 void ConnectionPool::on_broken(Link& link, Link::Fault fault, const std::string& why) {
@@ -285,6 +301,7 @@ void ConnectionPool::on_broken(Link& link, Link::Fault fault, const std::string&
 
 void ConnectionPool::retire(Link& link) {
   link.close();
+  awaiting_room_.erase(&link);
   if (own_address_call_ == &link) own_address_call_ = nullptr;
   const auto keep_alive = links_.extract(&link);
   if (link.peer == 0) return;

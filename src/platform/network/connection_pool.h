@@ -13,12 +13,12 @@
 #include <set>
 #include <unordered_map>
 
-#include "platform/network/link.h"
+#include "platform/network/bundle.h"
 #include "platform/network/tcp_network.h"
 
 namespace driftwell {
 
-class ConnectionPool final : Link::Owner {
+class ConnectionPool final : Link::Owner, Bundle::Owner {
  public:
   static constexpr Duration kTick = std::chrono::milliseconds(100);
 
@@ -33,6 +33,7 @@ class ConnectionPool final : Link::Owner {
     std::atomic<uint64_t> bytes_sent = 0;
     std::atomic<uint64_t> packets_dropped = 0;
     std::atomic<size_t> open_links = 0;
+    std::atomic<size_t> open_stripes = 0;
     std::atomic<bool> is_congested = false;
     std::atomic<bool> is_held_back = false;
     std::mutex mutex;  // For the rest.
@@ -77,13 +78,17 @@ class ConnectionPool final : Link::Owner {
   };
 
   void on_greeting(Link& link, const pb::Greeting& greeting) override;
-  void on_packet(Link& link, Lane lane, Packet packet) override;
+  void on_bytes(Link& link, ByteView bytes) override;
   void on_writable(Link& link) override;
   void on_broken(Link& link, Link::Fault fault, const std::string& why) override;
+  void on_packet(Link& link, Lane lane, Packet packet) override;
+  void on_stripes_changed(Link& link) override { pump(link); }
+  std::optional<Identity> identify_stripe(const Link& link, const Link& stripe, const pb::Greeting& greeting) override;
 
   void listen();
   void accept_next();
   void make_room_for_caller();
+  std::shared_ptr<Link> make_link(Link::Socket socket);
   Link& add_link(Link::Socket socket);
   pb::Greeting greeting_with_references() const;
   Identity identify(const Link& link, const pb::Greeting& greeting) const;
@@ -96,13 +101,16 @@ class ConnectionPool final : Link::Owner {
   void hear_own_address(Link& link, const Identity& identity, const pb::Greeting& greeting);
   void adopt(Peer& peer, Link& link);
   void retire(Link& link);
+  void take_stripe(Link& stripe, const pb::Greeting& greeting);
+  void tend_stripes();
 
   Peer& peer_of(ServerId id);
   void doubt(Link& link);
   void note_loss(Peer& peer);
   bool fresh(const Link* link) const;
   void pump(Peer& peer);
-  void await_room(const Peer& peer);
+  void pump(Link& link);
+  void await_room(Link& link);
   void tend(Link& link);
   void review(Link& link);
   void limit_unfinished_packets();
@@ -137,7 +145,9 @@ class ConnectionPool final : Link::Owner {
   std::map<ServerId, Peer> peers_;  // Those that are talked to.
   std::map<Link*, std::shared_ptr<Link>> links_;
   std::set<ServerId> unflushed_;
-  std::set<ServerId> awaiting_room_;  // Their links' send windows are full.
+  std::set<Link*> awaiting_room_;  // Their send windows are full, or their stripes are being watched.
+  Outbox no_packets_;              // For links that are no longer sent on.
+  DialAllowance stripe_dials_;
   Instant last_tick_;
   Instant awake_since_{};  // Silence means nothing while this process itself is paused.
   Instant next_review_{};

@@ -64,9 +64,13 @@ void ConnectionPool::make_room_for_caller() {
   if (strangers.size() >= limit) retire(take_first_to_cut(strangers));
 }
 
+std::shared_ptr<Link> ConnectionPool::make_link(Link::Socket socket) {
+  return std::make_shared<Link>(static_cast<Link::Owner&>(*this), clock_, std::move(socket),
+                                config_.tls ? credentials_.link_context() : nullptr);
+}
+
 Link& ConnectionPool::add_link(Link::Socket socket) {
-  const auto link = std::make_shared<Link>(static_cast<Link::Owner&>(*this), clock_, std::move(socket),
-                                           config_.tls ? credentials_.link_context() : nullptr);
+  const auto link = make_link(std::move(socket));
   return *(links_[link.get()] = link);
 }
 
@@ -123,6 +127,7 @@ pb::Greeting ConnectionPool::greeting_with_references() const {
 }
 
 void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
+  if (link.ticket()) return take_stripe(link, greeting);
   Identity identity;
   try {
     identity = identify(link, greeting);
@@ -166,6 +171,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   link.peer = id;
   link.address = greeting.address();
   link.identity = std::move(identity);
+  link.bundle = std::make_unique<Bundle>(static_cast<Bundle::Owner&>(*this), clock_, link, config_.stripe_rule);
   link.last_packet = clock_.now();
   adopt(peer_of(id), link);
 }
@@ -275,6 +281,54 @@ void ConnectionPool::adopt(Peer& peer, Link& link) {
   note_loss(peer);
   stop_dialling(peer);
   pump(peer);
+}
+
+// Grants each link its share of the stripes, and dials for those that lack the most.
+void ConnectionPool::tend_stripes() {
+  std::vector<Bundle*> bundles;
+  std::vector<size_t> demands;
+  size_t open = 0;
+  for (const auto& [link, owned] : links_) {
+    if (!link->bundle) continue;
+    bundles.push_back(link->bundle.get());
+    demands.push_back(link->bundle->demand());
+    open += link->bundle->stripes();
+  }
+  counters_.open_stripes = open;
+  const std::vector<size_t> grants = share_stripes(demands, config_.max_stripes);
+  for (size_t i = 0; i < bundles.size(); ++i) bundles[i]->set_grant(grants[i]);
+
+  for (size_t dials = 0; dials < stripes::kMaxDialsATick && stripe_dials_.has_one(clock_.now()); ++dials) {
+    const auto neediest = std::ranges::max_element(bundles, {}, &Bundle::missing);
+    if (neediest == bundles.end() || (*neediest)->missing() == 0) return;
+    stripe_dials_.take(clock_.now());
+    (*neediest)->dial(make_link(Link::Socket(acceptor_.get_executor())), greeting_with_references());
+  }
+}
+
+void ConnectionPool::take_stripe(Link& stripe, const pb::Greeting& greeting) {
+  const auto is_meant = [&](const auto& entry) {
+    return entry.first->bundle && entry.first->bundle->ticket() == stripe.ticket();
+  };
+  const auto meant = std::ranges::find_if(links_, is_meant);
+  if (meant == links_.end() || !meant->first->bundle->admit(links_.at(&stripe), greeting, greeting_with_references())) {
+    return retire(stripe);
+  }
+  links_.erase(&stripe);
+}
+
+std::optional<Identity> ConnectionPool::identify_stripe(const Link& link, const Link& stripe,
+                                                        const pb::Greeting& greeting) try {
+  Identity identity = identify(stripe, greeting);
+  const Identity& peer = *link.identity;
+  const bool is_same = identity.name == peer.name && identity.lab == peer.lab &&
+                       identity.fingerprint == peer.fingerprint && greeting.address() == link.address;
+  if (!is_same || !greeting.refusal().empty() || (config_.judge && !config_.judge(identity).empty())) return {};
+  identity.references.clear();  // Only the link is judged again, and the stripe ends with it.
+  identity.references.shrink_to_fit();
+  return identity;
+} catch (const Error&) {
+  return {};
 }
 
 void ConnectionPool::dial_failed(Peer& peer, Link::Fault fault, const std::string& why) {

@@ -41,8 +41,7 @@ class FrameBuilder {
  private:
   void flush() {
     if (copied_.empty()) return;
-    const SharedBytes owner = share(std::exchange(copied_, {}));
-    frame_.push_back({*owner, owner});
+    frame_.push_back(part_of(std::exchange(copied_, {})));
   }
 
   size_t most_bytes_;
@@ -53,9 +52,20 @@ class FrameBuilder {
 
 }  // namespace
 
-Frame beat_frame(Beat beat) {
+FramePart part_of(Bytes bytes) {
+  const SharedBytes owner = share(std::move(bytes));
+  return {*owner, owner};
+}
+
+size_t size_of(const Frame& frame) {
+  size_t bytes = 0;
+  for (const FramePart& part : frame) bytes += part.bytes.size();
+  return bytes;
+}
+
+Frame beat_frame(bool is_question) {
   FrameBuilder frame;
-  frame.add({.beat = beat});
+  frame.add({.kind = is_question ? PieceKind::question : PieceKind::beat});
   return frame.finish();
 }
 
@@ -83,14 +93,29 @@ bool Outbox::push(Lane lane, Packet packet, Instant now) {
   return true;
 }
 
-bool Outbox::empty(Lane last) const {
-  const auto end = lanes_.begin() + static_cast<int>(last) + 1;
-  return std::all_of(lanes_.begin(), end, [](const Line& line) { return line.packets.empty(); });
+bool Outbox::empty(Lane last) const { return !first_waiting(Lane::control, last); }
+
+std::optional<Lane> Outbox::first_waiting(Lane first, Lane last) const {
+  for (auto lane = static_cast<size_t>(first); lane <= static_cast<size_t>(last); ++lane) {
+    if (!lanes_[lane].packets.empty()) return static_cast<Lane>(lane);
+  }
+  return std::nullopt;
 }
 
-Frame Outbox::next_frame(Lane last, size_t most_bytes) {
+size_t Outbox::waiting_bytes(Lane lane) const {
+  const Line& line = lanes_[static_cast<size_t>(lane)];
+  return line.bytes - line.sent;
+}
+
+size_t Outbox::waiting_bytes() const {
+  size_t bytes = 0;
+  for (size_t lane = 0; lane < kLanes; ++lane) bytes += waiting_bytes(static_cast<Lane>(lane));
+  return bytes;
+}
+
+Frame Outbox::next_frame(Lane last, size_t most_bytes, Lane first) {
   FrameBuilder frame(std::min(most_bytes, kFrameBytes));
-  for (uint8_t lane = 0; lane <= static_cast<uint8_t>(last); ++lane) {
+  for (auto lane = static_cast<uint8_t>(first); lane <= static_cast<uint8_t>(last); ++lane) {
     Line& line = lanes_[lane];
     while (!line.packets.empty() && frame.room() > sizeof(PieceHeader)) {
       const Waiting& packet = line.packets.front();
@@ -131,8 +156,8 @@ size_t Outbox::drop_older_than(Instant time) {
 
 void Inbox::begin_piece() {
   piece_ = ByteReader(header_).get<PieceHeader>();
-  is_asked_ |= piece_.beat == Beat::asking;
-  if (piece_.beat != Beat::none) return header_.clear();
+  is_asked_ |= piece_.kind == PieceKind::question;
+  if (piece_.kind != PieceKind::bytes) return header_.clear();
   if (piece_.bytes > kFrameBytes) throw DataError("a piece of {} bytes is too large", piece_.bytes);
   if (piece_.lane >= kLanes) throw DataError("there is no lane {}", piece_.lane);
   Partial& partial = lanes_[piece_.lane];
@@ -161,7 +186,7 @@ void Inbox::feed(ByteView bytes, const Deliver& deliver) {
     if (header_.size() < sizeof(PieceHeader)) {
       if (!fill(header_, sizeof(PieceHeader), bytes)) return;
       begin_piece();
-      if (piece_.beat != Beat::none) continue;
+      if (piece_.kind != PieceKind::bytes) continue;
     }
     Partial& partial = lanes_[piece_.lane];
     ByteView arrived = bytes.substr(0, piece_.bytes);

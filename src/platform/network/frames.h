@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -17,14 +18,19 @@ namespace driftwell {
 constexpr size_t kFrameBytes = 256 << 10;
 constexpr size_t kMaxPacketBytes = size_t{1} << 31;
 
-// A piece with no bytes, which only shows that the link works. It may ask to be shown the same.
-enum class Beat : uint8_t { none, plain, asking };
+enum class PieceKind : uint8_t {
+  bytes,
+  beat,      // It has no bytes, and only shows that the link works.
+  question,  // A beat that asks for one.
+  envelope,  // These two are for the Gatherer, and never reach an Inbox.
+  report,
+};
 
 struct PieceHeader {
   uint8_t lane = 0;
   uint8_t first = 0;  // Starts a packet, and abandons any that was unfinished on this lane.
   uint8_t has_body = 0;
-  Beat beat = Beat::none;
+  PieceKind kind = PieceKind::bytes;
   uint32_t bytes = 0;
   uint32_t head_bytes = 0;  // Of the whole packet.
   uint32_t body_bytes = 0;
@@ -37,7 +43,9 @@ struct FramePart {
 };
 using Frame = std::vector<FramePart>;
 
-Frame beat_frame(Beat beat = Beat::plain);
+FramePart part_of(Bytes bytes);
+size_t size_of(const Frame& frame);
+Frame beat_frame(bool is_question);
 
 // Moves bytes from the front of `from` until `to` has `full` of them, and returns whether it has.
 bool fill(Bytes& to, size_t full, ByteView& from);
@@ -49,9 +57,12 @@ class Outbox {
   bool push(Lane lane, Packet packet, Instant now);
   // Of the lanes up to `last`.
   bool empty(Lane last = Lane::background) const;
+  std::optional<Lane> first_waiting(Lane first, Lane last) const;
+  size_t waiting_bytes(Lane lane) const;
+  size_t waiting_bytes() const;
 
-  // Takes at most so many bytes, from no lane after `last`. Large bodies are not copied.
-  Frame next_frame(Lane last = Lane::background, size_t most_bytes = kFrameBytes);
+  // Takes at most so many bytes, from the lanes between `first` and `last`. Large bodies are not copied.
+  Frame next_frame(Lane last = Lane::background, size_t most_bytes = kFrameBytes, Lane first = Lane::control);
   // Starts half-sent packets afresh, for a new connection.
   void rewind();
   bool has_older_than(Instant time) const;
@@ -77,7 +88,7 @@ class Outbox {
   std::array<Line, kLanes> lanes_;
 };
 
-// What has arrived on one connection.
+// What has arrived on one link.
 class Inbox {
  public:
   using Deliver = std::function<void(Lane, Packet)>;
@@ -86,7 +97,8 @@ class Inbox {
   void feed(ByteView bytes, const Deliver& deliver);
   // What has come of the packets that are not whole yet.
   size_t unfinished_bytes() const;
-  // Whether a Beat::asking has come since the last call.
+  bool is_between_pieces() const { return header_.empty(); }
+  // Whether a question has come since the last call.
   bool take_question() { return std::exchange(is_asked_, false); }
 
  private:

@@ -3,7 +3,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/write.hpp>
 
-#include "platform/network/queueing_delay.h"
+#include "platform/network/bundle.h"
 
 namespace driftwell {
 namespace asio = boost::asio;
@@ -11,6 +11,7 @@ using boost::system::error_code;
 namespace {
 
 constexpr size_t kMaxGreetingBytes = 4096;
+constexpr uint32_t kStripeMark = 0x5712'1BE5;  // In the place of the greeting's length.
 
 // An urgent packet cannot pass what the kernel holds already, which would otherwise grow to 4 MiB.
 constexpr int kMaxUnsentBytes = 4 * kFrameBytes;
@@ -22,29 +23,20 @@ void widen_receive_window(int socket) {
   for (const int mark : {2 << 20, 1}) ::setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
-FramePart part_of(Bytes bytes) {
-  const SharedBytes owner = share(std::move(bytes));
-  return {*owner, owner};
-}
-
-size_t size_of(const Frame& frame) {
-  size_t bytes = 0;
-  for (const FramePart& part : frame) bytes += part.bytes.size();
-  return bytes;
-}
-
 // Asio would hand the kernel 64 KiB at a time.
 size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMaxUnsentBytes; }
 
 }  // namespace
 
 Link::Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls)
-    : owner_(owner),
+    : owner_(&owner),
       clock_(clock),
       socket_(std::move(socket)),
       tls_(std::move(tls)),
       last_read_(clock.now()),
       last_write_(last_read_) {}
+
+Link::~Link() = default;
 
 void Link::dial(const Endpoints& endpoints, const pb::Greeting& greeting) {
   dialled_ = true;
@@ -54,6 +46,13 @@ void Link::dial(const Endpoints& endpoints, const pb::Greeting& greeting) {
     if (!error) return self->begin(TlsSession::Side::caller);
     self->fail(error == asio::error::connection_refused ? Fault::nobody_listens : Fault::unreachable, error.message());
   });
+}
+
+void Link::dial_stripe(const Link& of, uint64_t ticket, const pb::Greeting& greeting) {
+  ticket_ = ticket;
+  error_code gone;  // The call then fails too.
+  const auto endpoint = of.socket_.remote_endpoint(gone);
+  dial(gone ? Endpoints{} : Endpoints{endpoint}, greeting);
 }
 
 void Link::answer() { begin(TlsSession::Side::callee); }
@@ -76,15 +75,19 @@ void Link::shake_hands() {
 }
 
 void Link::greet(const pb::Greeting& greeting) {
-  ByteWriter length;
-  length.put<uint32_t>(greeting.ByteSizeLong());
+  ByteWriter opening;
+  if (ticket_ && dialled_) {
+    opening.put(kStripeMark);
+    opening.put(*ticket_);
+  }
+  opening.put<uint32_t>(greeting.ByteSizeLong());
   greeting_sent_ = true;
-  write({part_of(length.take() + greeting.SerializeAsString())});
+  write({part_of(opening.take() + greeting.SerializeAsString())});
 }
 
 size_t Link::write(Frame frame) {
   last_write_ = clock_.now();
-  owes_beat_ = false;
+  owes_beat = false;
   return send(std::move(frame));
 }
 
@@ -99,16 +102,17 @@ size_t Link::send(Frame frame) {
     frame = {part_of(std::move(records))};
   }
   unsent_.insert(unsent_.end(), frame.begin(), frame.end());
-  window_.note_written(size_of(frame));
+  written_ += size_of(frame);
   if (!writing_) flush();
   return size_of(frame);
 }
 
-void Link::update_window() {
-  const uint64_t before = window_.acknowledged();
-  delivery_ = measure_delivery(socket_.native_handle());
-  window_.observe(delivery_, clock_.now());
-  if (window_.acknowledged() > before) last_acknowledgement_ = clock_.now();
+TcpPath Link::path() const {
+  std::array<char, 16> control{};
+  socklen_t size = control.size() - 1;
+  ::getsockopt(descriptor(), IPPROTO_TCP, TCP_CONGESTION, control.data(), &size);
+  const TcpDelivery delivery = measure();
+  return {delivery.shortest_round_trip, delivery.segment_bytes, std::string_view(control.data()).starts_with("bbr")};
 }
 
 void Link::flush() {
@@ -122,7 +126,7 @@ void Link::flush() {
         kept.clear();                        // The next frame can have its memory, which is in the cache.
         if (error || self->closed_) return;  // The read fails too, and reports it.
         self->writing_ = false;
-        self->unsent_.empty() ? self->owner_.on_writable(*self) : self->flush();
+        self->unsent_.empty() ? self->owner_->on_writable(*self) : self->flush();
       });
 }
 
@@ -155,31 +159,44 @@ void Link::digest(ByteView bytes) {
   if (!greeted_) take_greeting(bytes);
   if (closed_ || bytes.empty()) return;
   if (!identity) throw DataError("it is not welcome");
-  inbox_.feed(bytes, [this](Lane lane, Packet packet) { owner_.on_packet(*this, lane, std::move(packet)); });
-  owes_beat_ |= inbox_.take_question();
+  owner_->on_bytes(*this, bytes);
 }
 
 void Link::take_greeting(ByteView& bytes) {
   constexpr size_t kLengthBytes = sizeof(uint32_t);
   if (!fill(their_greeting_, kLengthBytes, bytes)) return;
   const size_t length = ByteReader(their_greeting_).get<uint32_t>();
+  if (length == kStripeMark && !dialled_ && !ticket_) {
+    if (!fill(their_greeting_, kLengthBytes + sizeof(uint64_t), bytes)) return;
+    ticket_ = ByteReader(ByteView(their_greeting_).substr(kLengthBytes)).get<uint64_t>();
+    their_greeting_.clear();
+    return take_greeting(bytes);
+  }
   if (length > kMaxGreetingBytes) throw DataError("it is no server of a pool, or only one of the two uses TLS");
   if (!fill(their_greeting_, kLengthBytes + length, bytes)) return;
   pb::Greeting greeting;
   if (!greeting.ParseFromString(their_greeting_.substr(kLengthBytes))) throw DataError("its greeting is unreadable");
   greeted_ = true;
-  owner_.on_greeting(*this, greeting);
+  if (ticket_ && session_) session_->save_memory();
+  owner_->on_greeting(*this, greeting);
 }
 
 void Link::fail(Fault fault, const std::string& why) {
   close();
-  owner_.on_broken(*this, fault, why);
+  owner_->on_broken(*this, fault, why);
 }
 
 void Link::close() {
   closed_ = true;
   error_code ignored;
   socket_.close(ignored);
+  if (bundle) bundle->close();
+}
+
+void Link::abort() {
+  error_code ignored;
+  socket_.set_option(Socket::linger(true, 0), ignored);
+  close();
 }
 
 }  // namespace driftwell

@@ -23,8 +23,11 @@ TcpDelivery measure_delivery(int socket) {
   socklen_t size = sizeof(info);
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_min_rtt == 0) return {};
   using std::chrono::microseconds;
-  return {info.tcpi_bytes_acked, microseconds(info.tcpi_min_rtt), microseconds(info.tcpi_rtt),
-          microseconds(info.tcpi_rttvar), info.tcpi_total_retrans};
+  return {info.tcpi_bytes_acked,       microseconds(info.tcpi_min_rtt),
+          microseconds(info.tcpi_rtt), microseconds(info.tcpi_rttvar),
+          info.tcpi_total_retrans,     info.tcpi_snd_mss,
+          info.tcpi_snd_cwnd,          info.tcpi_snd_ssthresh,
+          microseconds(info.tcpi_rto)};
 }
 
 // A queue toward a single peer may be at that peer's end. So may those toward one lab, if the way to another is free.

@@ -17,6 +17,10 @@ struct TcpDelivery {
   Duration round_trip_spread{};
   // Packets that had to be sent again. A short queue that is full shows no delay, but drops packets.
   uint32_t retransmissions = 0;
+  size_t segment_bytes = 0;
+  size_t window_segments = 0;
+  size_t threshold_segments = 0;  // Below this the window doubles in each round trip.
+  Duration timeout{};
 
   bool is_known() const { return acknowledged_bytes != UINT64_MAX; }
   Duration queueing_delay() const { return present_round_trip - shortest_round_trip; }

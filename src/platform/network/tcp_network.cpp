@@ -172,6 +172,7 @@ bool TcpNetwork::has_delivered(ServerId peer) const {
 
 uint16_t TcpNetwork::port() const { return impl_->connection_pool->port(); }
 size_t TcpNetwork::open_links() const { return impl_->counters.open_links; }
+size_t TcpNetwork::open_stripes() const { return impl_->counters.open_stripes; }
 uint64_t TcpNetwork::packets_dropped() const { return impl_->counters.packets_dropped; }
 
 }  // namespace driftwell

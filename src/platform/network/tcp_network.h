@@ -1,5 +1,6 @@
-// The real network: one TCP connection for each pair of servers that talk, opened on demand and kept warm. One thread
-// does all of its work, encryption included, so `send` only queues.
+// The real network: one link for each pair of servers that talk, opened on demand and kept warm. A link is a TCP
+// connection, with further ones beside it where bursts need them (bundle.h). One thread does all of the work,
+// encryption included, so `send` only queues.
 #pragma once
 
 #include <memory>
@@ -7,6 +8,7 @@
 #include "env/network.h"
 #include "env/runtime.h"
 #include "platform/address.h"
+#include "platform/network/stripe_budget.h"
 #include "platform/trust/credentials.h"
 
 namespace driftwell {
@@ -21,6 +23,8 @@ struct NetworkConfig {
   uint64_t bytes_per_second = 0;    // The owner's limit on what is sent; 0 for none. Lane::control is never held back.
   size_t max_strangers = SIZE_MAX;  // Calls that are not welcome yet, if the server has room for only so many.
   size_t max_unfinished_bytes = SIZE_MAX;  // Of the packets that one lab has begun to send, over all of its links.
+  size_t max_stripes = stripes::kMaxOfAServer;
+  StripeRule stripe_rule = stripes_needed;
 
   // Why this peer is not welcome, or nothing. Asked on the network's thread, of open links too. May be unset.
   std::function<std::string(const Identity&)> judge;
@@ -50,6 +54,7 @@ class TcpNetwork final : public Network {
 
   uint16_t port() const;
   size_t open_links() const;
+  size_t open_stripes() const;
   uint64_t packets_dropped() const;
 
  private:

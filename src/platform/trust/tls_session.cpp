@@ -123,6 +123,8 @@ bool TlsSession::established() const { return SSL_is_init_finished(ssl_.get()) =
 
 Identity TlsSession::peer() const { return identify_server(SSL_get0_verified_chain(ssl_.get())); }
 
+void TlsSession::save_memory() { SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS); }
+
 // With room to spare for the 22 bytes that TLS adds to each record.
 void TlsSession::expect(size_t bytes) { output_.reserve(output_.size() + bytes + bytes / 64 + 256); }
 

@@ -39,6 +39,8 @@ class TlsSession {
   // Returns false if the other side has spoilt the session.
   [[nodiscard]] bool encrypt(ByteView bytes);
 
+  // From now on the session keeps no buffers between two records, which saves 34 kB.
+  void save_memory();
   // Makes room for the encryption of that many bytes.
   void expect(size_t bytes);
   // What must now be sent.
