@@ -72,10 +72,15 @@ void run(const std::filesystem::path& folder, const std::vector<std::string>& ar
     }
   }
   size_t stripes = 0;
-  loop.after(first + steps * period, [&] { stripes = network.open_stripes(); });
+  std::clock_t cpu = 0;  // Of the second half, which has no first handshakes.
+  loop.after(first + steps * period / 2, [&] { cpu = std::clock(); });
+  loop.after(first + steps * period, [&] {
+    stripes = network.open_stripes();
+    cpu = std::clock() - cpu;
+  });
   loop.after(first + steps * period + std::chrono::seconds(3), [&] { loop.stop(); });
   loop.run();
-  fmt::print("stripes 0 {}\ncpu 0 {}\nbytes 0 {}\n", stripes, 1e3 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+  fmt::print("stripes 0 {}\ncpu 0 {}\nbytes 0 {}\n", stripes, 2e3 * static_cast<double>(cpu) / CLOCKS_PER_SEC,
              network.bytes_sent());
 }
 

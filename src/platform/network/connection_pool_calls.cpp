@@ -275,9 +275,13 @@ void ConnectionPool::adopt(Peer& peer, Link& link) {
   peer.gone = false;
   peer.next_hangup = {};
   peer.trouble.clear();
-  // A peer that calls again has lost the old link, unless both dialled at once, in which case either will do.
-  if (peer.link != &link) peer.outbox.rewind();
-  peer.link = &link;
+  // A peer that calls again has lost the old link, unless both dialled at once. Either will do then, but if both ends
+  // take that of the lower ID, only one needs stripes.
+  const bool have_crossed = link.dialled() && fresh(peer.link) && !peer.link->dialled();
+  if (!have_crossed || server_id(greeting_.name()) < peer.id) {
+    peer.outbox.rewind();
+    peer.link = &link;
+  }
   note_loss(peer);
   stop_dialling(peer);
   pump(peer);
