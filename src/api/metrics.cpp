@@ -112,6 +112,7 @@ void describe_server(Sheet& sheet, const Readings& readings) {
   sheet.counter("driftwell_sent_bytes_total", "Sent to other servers.", readings.bytes_sent);
   sheet.counter("driftwell_dropped_packets_total", "Packets that were given up on.", readings.packets_dropped);
   sheet.gauge("driftwell_links", "Open links to other servers.", readings.open_links);
+  sheet.gauge("driftwell_stripes", "Further connections that carry the bursts of those links.", readings.open_stripes);
   sheet.counter("driftwell_written_bytes_total", "Written to the disk.", readings.bytes_written);
   sheet.gauge("driftwell_stored_bytes", "Slices on the disk.", readings.bytes_stored);
   sheet.counter("driftwell_lost_copies_total", "Copies found damaged or missing.", readings.copies_lost);

@@ -15,6 +15,7 @@ struct Readings {
   uint64_t bytes_sent = 0;
   uint64_t packets_dropped = 0;
   uint64_t open_links = 0;
+  uint64_t open_stripes = 0;
   uint64_t bytes_written = 0;
   uint64_t bytes_stored = 0;
   uint64_t bytes_cached = 0;  // In files that count as free space.

@@ -163,12 +163,14 @@ class Server {
 
  private:
   NetworkConfig network_config() {
+    const size_t spare_connections = room_for_strangers(usable_memory_bytes(config_), max_open_files());
     return {.listen = config_.bind,
             .advertised = config_.address.text(),
             .tls = config_.tls,
             .bytes_per_second = config_.bytes_per_second,
-            .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
+            .max_strangers = spare_connections,
             .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
+            .max_stripes = std::min(stripes::kMaxOfAServer, spare_connections),
             .judge = [this](const Identity& peer) { return with_founding(peer_authorizer_.judge(peer), founding_); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); },
             .last_epoch = [this] { return last_epoch_.load(); },
@@ -329,6 +331,7 @@ class Server {
                             .bytes_sent = network_.bytes_sent(),
                             .packets_dropped = network_.packets_dropped(),
                             .open_links = network_.open_links(),
+                            .open_stripes = network_.open_stripes(),
                             .bytes_written = disk_.bytes_written(),
                             .bytes_stored = store_.bytes_stored(),
                             .bytes_cached = disk_.cached_bytes(),
