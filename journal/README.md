@@ -198,6 +198,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Takes and leases are built, and held back](takes-and-leases-held-back.md): where they are, and which tests they fail.
 - [An ordinary network](an-ordinary-network.md): the day with small packets and Reno, release 0.7's figures on it, and where a step's 3 s go.
+- [Stripes](stripes.md): further connections that carry a step's bursts over an ordinary network, and what they cost.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bugs/caches-exceed-a-small-machine.md).
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.

@@ -64,18 +64,9 @@ So `bench/day/critical_path.py` follows the chain of jobs and messages that the 
 With large packets and the seed 80102, the chain computed for 2.2 s of a step, where the mean server was busy for 1.3 s. Without researchers and faults those were 1.7 and 1.15 s.
 Servers of full speed made up 0.85 of that chain's computing, although they are only half of the pool. They were busy for 1.0 to 1.5 s a step, and three of the four at a speed of 0.4 for under 0.9 s.
 
-## A design that was not built
+## What followed
 
-Wrong answers had to be mended first, so release 0.8 has no change to the speed of the network, and none of this has been tried.
-By the chains above, cells, migrants and slices in transit cost the day 0.7 s of a step more than with large packets. That bounds the gain at about 1.3 times the steps. Twice the steps also need about a quarter less computing.
-
-- **Stripe the lanes of steps and records over up to 16 further connections to a distant peer.** After a pause each sends ten packets, and doubles that in every round trip. So 400 kB need two rounds on ten connections, in place of five on one.
-  Each piece of a packet gets a number in its lane, and the receiver puts them in order. A connection holds only two rounds of its own window, and a stalled one's pieces go again on the main link.
-- **Close a connection when it loses a packet, and open at most one a second for each peer.** Reno's threshold would otherwise sink to about ten packets on all of them within some hundred steps, which a short trial would not show.
-  On a congested link this also leaves little more than the one connection of today, which is fair to the lab's other users.
-- Probes and queries stay on the main link, so they no longer wait behind records. All further connections share one `SendWindow`, so that a slow uplink's queue stays short.
-- **Small packets cannot keep a window open.** Linux also halves a window that is in use but not filled, once in each retransmission timeout.
-- A server that asks for BBR would get it on the test machines, so the day must then forbid that, or it no longer plays an ordinary network.
+By the chains above, cells, migrants and slices in transit cost the day 0.7 s of a step more than with large packets. That bounds the gain of any transport at about 1.3 times the steps. [Stripes](stripes.md) won most of that.
 
 ## One short pair without takes and leases
 
