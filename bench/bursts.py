@@ -85,8 +85,8 @@ def report(options: argparse.Namespace, lines: list[str]) -> None:
         median, slow = numpy.percentile(numpy.concatenate(steps), [50, 99])
         slowest = [max(times) for times in steps]
         thirds = " ".join(f"{part.mean():.0f}" for part in numpy.array_split(numpy.array(slowest), 3))
-        print(f"{kind}: {sum(map(len, steps))} took {median:.0f} ms at the median and {slow:.0f} at the 99th percentile; "
-              f"a step's slowest took {numpy.mean(slowest):.0f} (by thirds: {thirds})")
+        print(f"{kind}: {sum(map(len, steps))} took {median:.0f} ms at the median and {slow:.0f} at the 99th "
+              f"percentile; a step's slowest took {numpy.mean(slowest):.0f} (by thirds: {thirds})")
     stripes, cpu_ms, sent = (numpy.mean(values[kind][0]) for kind in ("stripes", "cpu", "bytes"))
     print(f"A server had {stripes:.0f} stripes, and took {cpu_ms / options.steps:.1f} ms of CPU and "
           f"{sent / options.steps / 1e6:.2f} MB a step.")
