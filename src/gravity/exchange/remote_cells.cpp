@@ -13,7 +13,7 @@ namespace {
 constexpr int kLevelBits = 4;
 constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
-constexpr size_t kMinSubtreeBytes = 4;
+constexpr size_t kMinSubtreeBytes = 2;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
 constexpr size_t kMaxRangesAskedEarly = 16;
 
@@ -61,8 +61,7 @@ bool have_same_moments(const Cell& a, const Cell& b) {
 // One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
 class PartWriter {
  public:
-  PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets)
-      : top_(top), cell_selector_(rules, targets) {}
+  PartWriter(const TopTree* top, CellSelector cell_selector) : top_(top), cell_selector_(std::move(cell_selector)) {}
 
   void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.openers(cell, cell_selector_.everyone())); }
 
@@ -71,12 +70,12 @@ class PartWriter {
 
  private:
   void add(const Cell& cell, int levels, CellSelector::Openers openers) {
-    if (cell.owner != 0) return put_foreign(writer, cell, top_->node_of(cell)->name);
+    if (cell.owner != 0) return cells_.put_foreign(cell, top_->node_of(cell)->name);
     if (levels <= 0 && openers.empty()) {
       lent.push_back(&cell);
-      return put_stub(writer, cell);
+      return cells_.put_stub(cell);
     }
-    put_opened(writer, cell);
+    cells_.put_opened(cell);
     if (cell.is_leaf) return;
     for (const Cell& child : std::span(cell.children, 2)) {
       if (!child.is_stub()) child.is_leaf ? prefetch(std::span(child.leaf, 1)) : prefetch(std::span(child.children, 2));
@@ -88,6 +87,7 @@ class PartWriter {
 
   const TopTree* top_;  // Not needed below published nodes.
   CellSelector cell_selector_;
+  CellWriter cells_{writer};
 };
 
 // A reply comes in parts, so that several threads can write it and read it.
@@ -202,8 +202,7 @@ const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) con
   return *cell;
 }
 
-std::vector<const Cell*> RemoteCells::choose_published(std::span<const Target> targets, BitWriter& heading) const {
-  CellSelector cell_selector(rules_, targets);
+std::vector<const Cell*> RemoteCells::choose_published(CellSelector& cell_selector, BitWriter& heading) const {
   std::vector<const Cell*> cells;
   for (const uint32_t node : own_.nodes) {
     const Cell& cell = own_.tree.cell(node);
@@ -223,12 +222,13 @@ Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
   std::vector<const Cell*> cells(reader.get_count());
   for (const Cell*& cell : cells) cell = &read_kept_cell(peer, reader);
   BitWriter heading = start_message(Message::reply);
-  if (is_early) cells = choose_published(targets, heading);
+  CellSelector cell_selector(rules_, targets);
+  if (is_early) cells = choose_published(cell_selector, heading);
 
   std::vector<Bytes> parts(part_count(cells.size()));
   std::vector<std::vector<const Cell*>> lent(parts.size());
   deal(parts.size(), [&](size_t i) {
-    PartWriter part(rules_, top_.get(), targets);
+    PartWriter part(top_.get(), cell_selector);
     for (const Cell* cell : cells_of_part(cells, i)) part.add(*cell, levels);
     parts[i] = part.writer.take();
     lent[i] = std::move(part.lent);
@@ -284,11 +284,11 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
 
   deal(parts.size(), [&](size_t i) {
     BitReader reader(parts[i]);
-    SubtreeReader subtrees{reader, rules_.keeps_remainders, workspace_.threads.local().tree,
-                           from,   first_handles[i],        names_};
+    CellReader subtrees(reader, rules_);
+    CellReader::Destination destination{workspace_.threads.local().tree, from, first_handles[i], names_};
     for (const Cell* stub : cells_of_part(cells, i)) {
       Cell whole;
-      subtrees.get(&whole);
+      subtrees.get_subtree(destination, &whole);
       is_early ? void(const_cast<Cell&>(*stub) = whole) : attach(*stub, whole);
     }
   });
