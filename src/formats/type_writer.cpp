@@ -80,8 +80,9 @@ void TypeWriter::add(const Particles& particles, std::span<const Force> forces, 
   const ExternalForce external = external_force(options_.physics, particles, index);
   if (fields.acceleration) {
     require_finite(forces[index], particles.id[index]);
-    const Vector applied = options_.box ? unrounded(options_.physics, forces[index])
-                                        : Motion(options_.physics).applied(forces[index], external.acceleration);
+    const Vector applied =
+        options_.box ? unrounded(options_.physics, forces[index])
+                     : Motion(options_.physics).applied(forces[index], external.acceleration, options_.run_size);
     accelerations_.insert(accelerations_.end(), applied.begin(), applied.end());
   }
   if (fields.potential) potentials_.push_back(forces[index].potential * potential_unit_ + external.potential);
