@@ -76,16 +76,15 @@ class PeriodicGravity::Pass {
       heaviest = std::max<double>(heaviest, trees_.root_of(block).mass);
     }
     DW_CHECK(mass > 0);
-    box_.mass = static_cast<float>(mass);
-    box_.radius = std::ldexp(2 * fmm::kGridStep, settings.bits);
-    rules_ = rules_.for_tree(box_, count_);
     const double side = trees_.side(), blocks = static_cast<double>(periodic::blocks_at(trees_.level()));
-    const double guess = std::max(std::ldexp(settings.displacement, trees_.level()), kLeastStrength);
-    scale_ = {.strength = guess,
-              .lower_quartile = std::min(guess / 2, std::ldexp(kMostInVoids, trees_.level())),
-              .unit = 4 * std::numbers::pi * mass / (blocks * side * side),
-              .particles_in_block = static_cast<double>(count_) / blocks,
-              .peak_contrast = heaviest * blocks / mass - 1};
+    const double guess = std::ldexp(settings.displacement, trees_.level());
+    scale_.box.mass = static_cast<float>(mass);
+    scale_.box.radius = std::ldexp(2 * fmm::kGridStep, settings.bits);
+    scale_.count = count_;
+    scale_.level = trees_.level();
+    scale_.peak_contrast = heaviest * blocks / mass - 1;
+    scale_.unit = 4 * std::numbers::pi * mass / (blocks * side * side);
+    expect(guess, guess / 2);
     memory.forces.resize(count_);
     measure_strength();
   }
@@ -104,6 +103,12 @@ class PeriodicGravity::Pass {
   }
 
  private:
+  void expect(double median, double lower_quartile) {
+    scale_.strength = std::max(median, kLeastStrength);
+    scale_.lower_quartile =
+        std::min(std::max(lower_quartile, scale_.strength * kLeastQuartile), std::ldexp(kMostInVoids, scale_.level));
+  }
+
   // A sample that was planned for a stronger field than it finds may show only its own errors, so it is taken again.
   void measure_strength() {
     for (bool is_settled = false; !is_settled;) {
@@ -111,12 +116,9 @@ class PeriodicGravity::Pass {
       take_sample(0);
       std::vector<double> sizes;
       for (const auto& [slot, force] : sample_) sizes.push_back(distance(force, {}));
-      const double found = std::max(percentile(sizes, 50) / scale_.unit, kLeastStrength);
-      const double quartile = std::min(std::max(percentile(sizes, 25) / scale_.unit, found * kLeastQuartile),
-                                       std::ldexp(kMostInVoids, trees_.level()));
-      is_settled = found > scale_.strength / 2 && quartile > scale_.lower_quartile / 2;
-      scale_.strength = found;
-      scale_.lower_quartile = quartile;
+      const periodic::FieldScale planned = scale_;
+      expect(percentile(sizes, 50) / scale_.unit, percentile(sizes, 25) / scale_.unit);
+      is_settled = scale_.strength > planned.strength / 2 && scale_.lower_quartile > planned.lower_quartile / 2;
     }
     if (solve_far_field()) take_sample(0);
   }
@@ -146,8 +148,7 @@ class PeriodicGravity::Pass {
       const std::pair leaf(&leaf_with(*buckets[bucket].root, rank - starts[bucket]), buckets[bucket].block);
       if (std::ranges::find(leaves, leaf) == leaves.end()) leaves.push_back(leaf);
     }
-    const fmm::Walk walk =
-        walk_with(periodic::rules_for_sample(periodic::rules_for_attempt(rules_, scale_, attempt), scale_));
+    const fmm::Walk walk = walk_with(periodic::rules_for_sample(rules_, scale_, attempt));
     fmm::deal(leaves.size(), [&](size_t i) {
       const auto [leaf, block] = leaves[i];
       finish(walk, job_for(walk, block, *leaf));
@@ -183,7 +184,7 @@ class PeriodicGravity::Pass {
   }
 
   fmm::Walk walk_with(const fmm::Rules& rules) const {
-    return {rules, box_, memory_.forces, [](const Cell&) { return true; }};
+    return {rules, scale_.box, memory_.forces, [](const Cell&) { return true; }};
   }
 
   fmm::Job job_for(const fmm::Walk& walk, size_t block, const Cell& target) const {
@@ -205,7 +206,6 @@ class PeriodicGravity::Pass {
   Memory& memory_;
   fmm::Rules rules_;
   BlockTrees trees_;
-  Cell box_;  // It stands for the root of the whole tree, which no walk visits.
   periodic::FieldScale scale_{};
   std::optional<periodic::BlockSeries> locals_;
   Sample sample_;

@@ -26,8 +26,8 @@ constexpr double kErrorOfPeak = 3e-4, kGainOfOrderAtPeak = 2.9;
 // The fast pair kernel's median error on a lattice, in the same units.
 constexpr double kErrorOfFastPairs = 5.7e-6;
 constexpr double kShareOfFastPairs = 0.45;
-// The errors of the rough kernels add up until the particles have moved this many of their mean spacings.
-constexpr double kSpacingsForRoughPairs = 2;
+// The errors of a large run's shortcuts add up until the particles have moved this many of their mean spacings.
+constexpr double kSpacingsForShortcuts = 2;
 
 // What one interaction may err by, over the accuracy times the lower quartile of the accelerations. Errors above the
 // buckets are shared by many particles, and cost little to avoid.
@@ -41,6 +41,27 @@ void scale_tolerances(fmm::Rules& rules, float factor) {
     criteria->tolerance *= factor;
     criteria->least_tolerance *= factor;
   }
+}
+
+// For errors that are `margin` times smaller than the attempt's.
+fmm::Rules rules_with_margin(fmm::Rules rules, const FieldScale& scale, int attempt, float margin) {
+  rules.most_cancellation = INFINITY;  // The sample takes the place of the second walks.
+  rules.precise |= attempt >= 2 || kErrorOfFastPairs * margin > kShareOfFastPairs * rules.accuracy * scale.strength;
+  const double share = std::ldexp(scale.strength, -scale.level) / kSpacingsForShortcuts;
+  rules.has_shortcuts &= attempt == 0 && margin == 1 && share * share * share * static_cast<double>(scale.count) > 1;
+  rules = rules.for_tree(scale.box, scale.count);
+
+  // A weak field takes more interactions, whose errors add up. A lane's own rough estimate of it is then too high.
+  const double weakness = std::min(1.0, scale.strength / kWeakStrength);
+  scale_tolerances(rules, static_cast<float>(weakness));
+  // A finer accuracy takes more interactions too.
+  const double fineness = std::min(1.0, std::sqrt(rules.accuracy / 1e-3));
+  const double least = kTolerance * std::sqrt(weakness) * fineness * rules.accuracy * scale.lower_quartile * scale.unit;
+  rules.lower.least_tolerance = static_cast<float>(least);
+  rules.upper.least_tolerance = static_cast<float>(least * kUpperShare);
+  for (int i = 0; i < attempt; ++i) margin *= kStepBetweenAttempts;
+  scale_tolerances(rules, 1 / margin);
+  return rules;
 }
 
 }  // namespace
@@ -74,30 +95,12 @@ int choose_order(double accuracy, const FieldScale& scale) {
   return order;
 }
 
-fmm::Rules rules_for_attempt(fmm::Rules rules, const FieldScale& scale, int attempt) {
-  rules.most_cancellation = INFINITY;  // The sample takes the place of the second walks.
-  rules.precise |= attempt >= 2 || kErrorOfFastPairs > kShareOfFastPairs * rules.accuracy * scale.strength;
-  const double spacings = scale.strength / kSpacingsForRoughPairs;
-  rules.has_shortcuts &=
-      attempt == 0 && !rules.precise && spacings * spacings * spacings * scale.particles_in_block > 1;
-
-  // A weak field takes more interactions, whose errors add up. A lane's own rough estimate of it is then too high.
-  const double weakness = std::min(1.0, scale.strength / kWeakStrength);
-  scale_tolerances(rules, static_cast<float>(weakness));
-  // The isolated rules' tolerance, over the accuracy, shrinks likewise with a finer accuracy.
-  const double fineness = std::min(1.0, std::sqrt(rules.accuracy / 1e-3));
-  const double least = kTolerance * std::sqrt(weakness) * fineness * rules.accuracy * scale.lower_quartile * scale.unit;
-  rules.lower.least_tolerance = static_cast<float>(least);
-  rules.upper.least_tolerance = static_cast<float>(least * kUpperShare);
-  for (int i = 0; i < attempt; ++i) scale_tolerances(rules, 1 / kStepBetweenAttempts);
-  return rules;
+fmm::Rules rules_for_attempt(const fmm::Rules& rules, const FieldScale& scale, int attempt) {
+  return rules_with_margin(rules, scale, attempt, 1);
 }
 
-fmm::Rules rules_for_sample(fmm::Rules rules, const FieldScale& scale) {
-  rules.precise |= kErrorOfFastPairs * kFinerInSample > kShareOfFastPairs * rules.accuracy * scale.strength;
-  rules.has_shortcuts = false;
-  scale_tolerances(rules, 1 / kFinerInSample);
-  return rules;
+fmm::Rules rules_for_sample(const fmm::Rules& rules, const FieldScale& scale, int attempt) {
+  return rules_with_margin(rules, scale, attempt, kFinerInSample);
 }
 
 }  // namespace driftwell::periodic

@@ -14,12 +14,15 @@ constexpr double kRoundingOfWindow = 6e-8;
 
 int choose_level(const PeriodicSettings& settings, size_t count);
 
+// What the plan needs to know of the particles and their field.
 struct FieldScale {
-  double strength;
-  double lower_quartile;      // Of the accelerations, in the same units. Voids have far less than the median.
-  double unit;                // The acceleration at a strength of 1, in the tree's units.
-  double particles_in_block;  // On average.
-  double peak_contrast;       // The heaviest block's mass over the mean, less 1.
+  fmm::Cell box;  // It stands for the root of the whole tree, which no walk visits.
+  size_t count = 0;
+  int level = 0;
+  double peak_contrast = 0;  // The heaviest block's mass over the mean, less 1.
+  double unit = 0;           // The acceleration at a strength of 1, in the tree's units.
+  double strength = 0;
+  double lower_quartile = 0;  // Of the accelerations, in the same units. Voids have far less than the median.
 };
 
 // Of the far field's series.
@@ -27,9 +30,9 @@ int choose_order(double accuracy, const FieldScale& scale);
 
 // Each attempt is finer than the one before. The last leaves little but the rounding.
 constexpr int kAttempts = 4;
-// `rules` are those of an isolated tree of that size.
-fmm::Rules rules_for_attempt(fmm::Rules rules, const FieldScale& scale, int attempt);
-// For the sample of leaves that checks an attempt with these rules.
-fmm::Rules rules_for_sample(fmm::Rules rules, const FieldScale& scale);
+// `rules` are those that the trees were built with.
+fmm::Rules rules_for_attempt(const fmm::Rules& rules, const FieldScale& scale, int attempt);
+// For the sample of leaves that checks that attempt.
+fmm::Rules rules_for_sample(const fmm::Rules& rules, const FieldScale& scale, int attempt);
 
 }  // namespace driftwell::periodic
