@@ -102,6 +102,16 @@ void check_options(const EvolveOptions& options) {
   if (!options.writes()) throw InputError("--keep-redshifts needs a file's name for --out");
 }
 
+// A user who names the convention vouches for the velocities, and gets only a warning.
+void check_velocities(const EvolveOptions& options, const BoxInput& input, const BoxRun& run) {
+  const std::optional<double> speed = run.speed_over_growing_mode();
+  const std::optional<std::string> misfit = speed ? misfit_of_velocities(input, *speed) : std::nullopt;
+  if (!misfit) return;
+  if (options.box.choices.convention) return spdlog::warn("{}: {}", options.physics.ic, *misfit);
+  throw InputError("{}: {}: correct them, or pass --convention {} if they are meant", options.physics.ic, *misfit,
+                   input.convention == BoxConvention::swift ? "swift" : "gadget");
+}
+
 class Reporter {
  public:
   explicit Reporter(bool json) : json_(json) {}
@@ -171,8 +181,7 @@ void evolve_box(const EvolveOptions& options) {
   }
 
   BoxRun run(input.state, std::move(input.particles));
-  if (const auto speed = run.speed_over_growing_mode(); speed && !options.box.choices.convention)
-    require_fitting_velocities(ic, input, *speed);
+  check_velocities(options, input, run);
   for (const std::string& note : input.notes) spdlog::info("{}", note);
   reporter.print(run, std::nullopt);
   for (const Stop& stop : stops) {

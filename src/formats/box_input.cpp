@@ -206,15 +206,17 @@ BoxInput open_box(const std::string& ic, const PhysicsChoices& choices, const Bo
   return input;
 }
 
-void require_fitting_velocities(const std::string& ic, const BoxInput& input, double speed) {
-  constexpr double kLeastFactor = 2, kTolerance = 0.25;
+std::optional<std::string> misfit_of_velocities(const BoxInput& input, double speed) {
+  constexpr double kMostFactor = 2, kTolerance = 0.25;
+  if (speed > 1 / kMostFactor && speed < kMostFactor) return std::nullopt;
   const double root = std::sqrt(input.state.scale_factor());
   const bool is_swifts = input.convention == BoxConvention::swift;
-  if (root * kLeastFactor > 1 || std::abs(speed / (is_swifts ? 1 / root : root) - 1) > kTolerance) return;
-  throw InputError(
-      "{}: its header has {}'s convention, but its velocities are {:.2g} times those of the growing mode, as if they "
-      "had {}'s: correct them, or pass --convention {} if they are meant",
-      ic, is_swifts ? "SWIFT" : "GADGET", speed, is_swifts ? "GADGET" : "SWIFT", is_swifts ? "swift" : "gadget");
+  const bool fits_other = std::abs(speed / (is_swifts ? 1 / root : root) - 1) < kTolerance;
+  return fmt::format("in {}'s convention its velocities are {:.3g} times those of the growing mode, as if they had {}",
+                     is_swifts ? "SWIFT" : "GADGET", speed,
+                     !fits_other ? "another unit or power of a"
+                     : is_swifts ? "GADGET's"
+                                 : "SWIFT's");
 }
 
 }  // namespace driftwell

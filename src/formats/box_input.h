@@ -27,8 +27,8 @@ struct BoxInput {
 // Softening lengths are in the file's own unit. Throws InputError for whatever is wrong with the file or the choices.
 BoxInput open_box(const std::string& ic, const PhysicsChoices& choices, const BoxChoices& box_choices);
 
-// Throws InputError if the velocities are those of the growing mode only in the convention that the file was not read
-// in. `speed` is BoxRun::speed_over_growing_mode.
-void require_fitting_velocities(const std::string& ic, const BoxInput& input, double speed);
+// Says so if the velocities follow the growing mode, but are far too fast or slow for it. `speed` is
+// BoxRun::speed_over_growing_mode.
+std::optional<std::string> misfit_of_velocities(const BoxInput& input, double speed);
 
 }  // namespace driftwell

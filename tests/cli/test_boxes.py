@@ -195,12 +195,13 @@ def test_an_ambiguous_or_senseless_box_is_refused(header, flags, cause, rng, ref
     assert cause in refused(rippled_box(rng).write_gadget_hdf5(tmp_path / "ic.hdf5", **header), *flags, *SOFTENING)
 
 
-def test_velocities_of_the_other_convention_are_refused(rng, run, refused, tmp_path):
+@pytest.mark.parametrize("factor, cause", [(0.02**0.5, "SWIFT's"), (1000, "another unit"), (0.02**1.5, "another unit")])
+def test_velocities_that_do_not_fit_the_growing_mode_are_refused(factor, cause, rng, run, refused, tmp_path):
     box = rippled_box(rng)
-    box.particles.velocity *= np.sqrt(box.a)
+    box.particles.velocity *= factor
     path = box.write_gadget_hdf5(tmp_path / "ic.hdf5")
-    assert "as if they had SWIFT's" in refused(path, *FROM_FILE, *SOFTENING)
-    run(path, *FROM_FILE, *SOFTENING, "--convention", "gadget", "--steps", 0)
+    assert f"as if they had {cause}" in refused(path, *FROM_FILE, *SOFTENING)
+    assert "warning" in run(path, *FROM_FILE, *SOFTENING, "--convention", "gadget", "--steps", 0).stderr
 
 
 def test_forces_that_floats_cannot_give_are_refused(refused, tmp_path):

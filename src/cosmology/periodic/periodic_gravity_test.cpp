@@ -283,7 +283,7 @@ TEST(PeriodicGravity, MeetsItInAClusteredBox) {
   expect_ewalds_forces(clustered_box(20), Against::own_force, {1e-3, 1e-4});
 }
 
-TEST(PeriodicGravity, MeetsItWithTheShortcutsOfLargeRuns) {
+TEST(PeriodicGravity, MeetsItWithoutTheMarginOfSmallRuns) {
   expect_ewalds_forces(clustered_box(47), Against::own_force);
 }
 

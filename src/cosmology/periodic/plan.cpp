@@ -26,8 +26,6 @@ constexpr double kErrorOfPeak = 3e-4, kGainOfOrderAtPeak = 2.9;
 // The fast pair kernel's median error on a lattice, in the same units.
 constexpr double kErrorOfFastPairs = 5.7e-6;
 constexpr double kShareOfFastPairs = 0.45;
-// The errors of a large run's shortcuts add up until the particles have moved this many of their mean spacings.
-constexpr double kSpacingsForShortcuts = 2;
 
 // What one interaction may err by, over the accuracy times the lower quartile of the accelerations. Errors above the
 // buckets are shared by many particles, and cost little to avoid.
@@ -47,8 +45,7 @@ void scale_tolerances(fmm::Rules& rules, float factor) {
 fmm::Rules rules_with_margin(fmm::Rules rules, const FieldScale& scale, int attempt, float margin) {
   rules.most_cancellation = INFINITY;  // The sample takes the place of the second walks.
   rules.precise |= attempt >= 2 || kErrorOfFastPairs * margin > kShareOfFastPairs * rules.accuracy * scale.strength;
-  const double share = std::ldexp(scale.strength, -scale.level) / kSpacingsForShortcuts;
-  rules.has_shortcuts &= attempt == 0 && margin == 1 && share * share * share * static_cast<double>(scale.count) > 1;
+  rules.has_shortcuts = false;  // Their errors add up on a lattice, and later we measured no gain from them.
   rules = rules.for_tree(scale.box, scale.count);
 
   // A weak field takes more interactions, whose errors add up. A lane's own rough estimate of it is then too high.
