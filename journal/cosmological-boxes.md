@@ -37,8 +37,9 @@ Errors are relative to each particle's own force, over 2,000 particles, against 
 - **The fast pair kernel was the floor in coarse boxes,** and not the multipoles. Its error is 5.7e-6 over the field's strength, whatever the tolerance. The precise kernel takes three times as long, so it is used only where that is too much.
 - **Blocks may grow early.** From redshift 9 on, 4³ blocks cost the least in 25 Mpc/h. The far field of 16³ blocks was 43% of a step at order 7.
 - **A lane's own estimate of its field hardly matters.** The prototype discounted it by a tenth of the pulls. That changed the errors by 3% or less, so we dropped that hook.
-- **The median force is too high a floor once haloes have formed.** At redshift 0, the 99th percentile was 6.1e-3 even with the lower quartile, all of it in voids. A cap on the floor brought 3.5e-3, for a quarter more time.
-- **The sample's check** is what makes the fitted constants safe. It repeated the walk in a zoom at redshift 9 with too large blocks, and inside a heavy shell, where the first attempt erred by 7e-3. It took about a tenth of a step, with building the tree.
+- **The median force is too high a floor once haloes have formed.** At redshift 0, the 99th percentile was 6.1e-3 even with the lower quartile, all of it in voids. A cap on the floor, at a displacement of 0.1 of the box, brought 3.5e-3 for a quarter more time. A box with half of its particles in haloes still had 8.5e-3 with a cap of 0.08, so the cap is 0.04.
+- **The sample's check** is what makes the fitted constants safe. It repeated the walk in a zoom at redshift 9 with too large blocks, and inside a heavy shell, where the first attempt's median error was 4e-3. It took about a tenth of a step, with building the tree.
+- **A large run's rough pair kernels** raised the median from 4.2e-4 to 6.6e-4 at redshift 19, and later saved no time that we could measure. Boxes take none of those shortcuts.
 - **The far field's order needs the heaviest block too.** With the order from the strength alone, one mass on a block's corner gave a 99th percentile of 1.1e-2. It is now 1.0e-3.
 
 ## Wrong guesses
@@ -52,11 +53,21 @@ With 12 planes of 24² and 36² particles, the same program is right to 0.006% a
 
 A table that is fixed beforehand must guess the densest halo, and needs a pause when it guesses wrongly. Legs that are planned from the last forces and then recorded need neither, and reverse just as exactly.
 
-@STEPS@
+The step is 1.5 times what GADGET's criterion allows the worst particle. These runs have the same 64³ particles in 25 Mpc/h and a softening of 10 kpc/h as the design study's. The peers' rows are the study's, from another machine.
+
+| Run | Steps | Haloes of at least 32, 100 and 1,000 particles | Power against the first row, to k = 2 and to 10 h/Mpc | Core-seconds |
+|---|---|---|---|---|
+| `--step-scale 0.5` | 2,482 | 465, 193, 18 | | 1,119 |
+| The default | 1,264 | 467, 195, 20 | 0.04%, 0.3% | 587 |
+| The default, with an earlier tolerance | 1,263 | 454, 195, 19 | 0.04%, 1.5% | not timed |
+| GADGET-4 | | 461, 193, 18 | not compared | 2,010 |
+| PKDGRAV3 | | 460, 190, 18 | not compared | 420 |
+
+Our machine had three to four times as many busy threads as cores. Those two timed runs had a cap of 0.08 on the floor, and late steps have since become about a third slower. The Layzer-Irvine balance stayed within 0.4%.
 
 ## What is missing
 
 - **The comparison with a peer at 128³.** Neither Debian nor conda-forge has GADGET-4, SWIFT or PKDGRAV3. So the target of half of PKDGRAV3's time is unmeasured, and it is probably missed: see the times above.
 - **Real generators' files.** The tests write files after the layouts of monofonIC's and MUSIC's source, and of GADGET's manual. No halo finder has read a snapshot, though yt has.
 - **Pools.** The forces do not go through `ForcePass`, so no test splits them between servers. [The method's page](../docs/internals/boxes.md#what-a-pool-would-need) lists what is needed.
-- **Speed.** The walk is nine tenths of a late step, and does two to three times an isolated run's work, since it has no background to subtract. A window's pairs are all summed directly while the lattice lasts.
+- **Speed.** The walk is about nine tenths of a late step, which takes 1.6 times as long as a merger's. The walk subtracts no background, so while the lattice lasts it sums nearly all of a window's 8,000 pairs directly. That makes an early step 4 times a merger's, and 24 times where it needs the precise kernel.
