@@ -55,6 +55,10 @@ int run_program(int argc, char** argv) {
   add_control_commands(app);
   add_access_commands(app);
   add_watch_command(app);
+  for (CLI::App* command : app.get_subcommands({})) command->group("Commands for operators");
+  for (const char* name : {"run", "evolve", "export", "status", "query", "submit", "runs", "delete", "record", "verify",
+                           "pause", "resume", "stop"})
+    app.get_subcommand(name)->group("Commands for researchers");
 
   try {
     app.parse(argc, argv);

@@ -15,6 +15,7 @@
 #include "cli/local/proxy.h"
 #include "cli/local/run_watch.h"
 #include "cli/local/stopped_pool.h"
+#include "cli/new_run.h"
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
 #include "cli/run_options.h"
@@ -160,7 +161,9 @@ void pause_replacements(MetadataRecord& metadata_record) {
   }
 }
 
-bool is_asked_to_go_on(const Options& options) { return options.run.steps || !options.resumed_run.empty(); }
+bool is_asked_to_go_on(const Options& options) {
+  return options.run.steps || options.run.until || !options.resumed_run.empty();
+}
 
 void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Options& all_options, size_t servers,
                        bool only_starts) {
@@ -185,7 +188,9 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   check_copies_of_other_runs(metadata_record.config, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
   if (const uint64_t newest = newest_or_first(run, history).value; options.steps && *options.steps < newest) {
-    throw InputError("--steps {} is in the past: step {} is committed", *options.steps, newest);
+    const std::string end =
+        options.until ? fmt::format("--until {}", *options.until) : fmt::format("--steps {}", *options.steps);
+    throw InputError("{} is in the past: step {} is committed", end, newest);
   }
   require_physics_version(run.physics().version());
   if (only_starts) return pause_replacements(metadata_record);
@@ -246,12 +251,14 @@ Followed choose_run(const RunList& runs, const Options& options) {
   return {run.id, under_way != runs.all().end() && run.stage != "paused"};
 }
 
-Started resume(const RunFolder& folder, const LocalPool& pool, const Options& options) {
+// Turns --until into --steps.
+Started resume(const RunFolder& folder, const LocalPool& pool, Options& options) {
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
     started.is_brought_back = bring_back_if_replaced(folder, record, options.resumed_run);
     const Followed followed = choose_run(RunList(run_list_json(record.config, record.histories)), options);
     started.run = followed.run;
+    if (options.run.until) options.run.steps = options.run.step_until(*find_run(record.config, started.run));
     prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size(),
                       followed.is_left_as_it_is);
     return started.run;
@@ -337,12 +344,12 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   }
 }
 
-void run(const Options& options) {
+void run(Options options) {
   const RunFolder folder(options.dir);
   check_folder(options, folder);
   const bool is_new = !options.physics.ic.empty();
   const PoolShape shape = choose_shape(options, folder.read_servers());
-  const pb::Run settings = options.run.new_run();
+  pb::Run settings = options.run.new_run();
   check_copies(settings, shape.servers);
   allow_many_open_files();
   const LocalPool pool(folder, shape);
@@ -351,6 +358,10 @@ void run(const Options& options) {
   std::optional<InitialConditions> ic;
   if (is_new) ic = options.physics.resolve();
   if (ic) check_memory(ic->count, shape.servers);
+  if (ic && options.run.until) {
+    options.run.steps = options.run.step_until(describe_run(*ic, {}));
+    options.run.apply(settings);
+  }
 
   const Descriptor lock = lock_folder(folder.root());
   catch_signals();

@@ -1,5 +1,6 @@
 #include "cli/run_options.h"
 
+#include <cmath>
 #include <map>
 
 #include "balance/balancer.h"
@@ -7,6 +8,7 @@
 #include "cli/flags.h"
 #include "cluster/catalog/runs.h"
 #include "query/records.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -29,6 +31,9 @@ double within(double value, double least, double most, const char* flag) {
 void RunOptions::add_to(CLI::App& command) {
   command.add_option("--steps", steps, "Stop when this step is committed (default: never)")
       ->check(whole_number(0, kMaxSteps));
+  command.add_option("--until", until, "End at this simulated time, in place of --steps")
+      ->type_name("TIME")
+      ->excludes("--steps");
   command.add_option("--name", name, "A name for the run, by which commands and queries choose it")
       ->check([](const std::string& given) { return flaw_of_name(given); });
   command.add_option("--copies", copies, "Machines that store each step (default 2)")
@@ -66,6 +71,16 @@ void RunOptions::apply(pb::Run& run) const {
   if (snapshot_every) (*run.mutable_labels())[kSnapshotEveryLabel] = std::to_string(*snapshot_every);
   if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
   if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
+}
+
+// A time that a step misses only by rounding counts as met.
+uint64_t RunOptions::step_until(const pb::Run& run) const {
+  constexpr double kRounding = 1e-6, kMostSteps = 1e15;
+  const double start = time_of(run, {run.first_step()}), step = from_wire(run.physics()).time_since_start(1);
+  const double count = (*until - start) / step;
+  if (!(count > -kRounding && count < kMostSteps))
+    throw InputError("--until {} is never reached from the time {:g} in steps of {:g}", *until, start, step);
+  return run.first_step() + static_cast<uint64_t>(std::max(std::ceil(count - kRounding), 0.0));
 }
 
 pb::Run RunOptions::new_run() const {

@@ -2,7 +2,6 @@
 #include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
-#include <cmath>
 #include <thread>
 
 #include "api/client.h"
@@ -37,7 +36,6 @@ struct Options {
   RunOptions run;
   std::optional<uint64_t> branch;
   std::optional<double> share;
-  std::optional<double> until;
   std::vector<std::string> variations;
   std::string suite;
   bool replace = false;
@@ -89,16 +87,8 @@ void apply_settings(const std::string& file, CLI::App& command) try {
   throw InputError("{}: {}", file, error.what());
 }
 
-// The run ends with its first step that is not before --until. A time that a step misses only by rounding counts as
-// met.
 pb::Run with_end(pb::Run run, const Options& options) {
-  if (!options.until) return run;
-  constexpr double kRounding = 1e-6, kMostSteps = 1e15;
-  const double start = time_of(run, {run.first_step()}), step = from_wire(run.physics()).time_since_start(1);
-  const double steps = (*options.until - start) / step;
-  if (!(steps > -kRounding && steps < kMostSteps))
-    throw InputError("--until {} is never reached from the time {:g} in steps of {:g}", *options.until, start, step);
-  run.set_last_step(run.first_step() + static_cast<uint64_t>(std::max(std::ceil(steps - kRounding), 0.0)));
+  if (options.run.until) run.set_last_step(options.run.step_until(run));
   return run;
 }
 
@@ -284,7 +274,7 @@ void submit(const Options& options) {
   }
   if (options.share && !(*options.share > 0 && *options.share <= 1))
     throw InputError("--share is a fraction of the pool, above 0 and at most 1, such as 0.25");
-  if (options.until && options.run.steps) throw InputError("give either --steps or --until");
+  if (options.run.until && options.run.steps) throw InputError("give either --steps or --until");
   if (!options.variations.empty() && (options.branch || options.replace))
     throw InputError("--vary makes new runs from a model, so it cannot go with --branch or --replace");
   RemotePool pool(options.pool);
@@ -321,9 +311,6 @@ void add_submit_command(CLI::App& app) {
       command.add_option("--pool", options->pool, "The operator's folder, or a server's URL (default: DRIFTWELL_POOL)");
   options->physics.add_to(command);
   options->run.add_to(command);
-  command.add_option("--until", options->until, "End at this simulated time, in place of --steps")
-      ->type_name("TIME")
-      ->excludes("--steps");
   command.add_option("--vary", options->variations, "One run for each value of a model's key. May be repeated")
       ->type_name("KEY=A,B,C")
       ->allow_extra_args(false);

@@ -160,3 +160,16 @@ def test_a_resumed_run_keeps_its_urls(start_pool, driftwell):
     assert [server.url for server in again.servers] == urls
     assert json_lines(driftwell("status", "--pool", again.dir, "--json").stdout)[0]["n"] == 3000
     assert json_lines(driftwell("query", "sums", env={"DRIFTWELL_POOL": str(again.dir)}).stdout)[0]["count"] == 3000
+
+
+def test_until_ends_a_new_or_a_resumed_run_at_that_time(driftwell, tmp_path):
+    def run(*flags):
+        return driftwell("run", "--dir", tmp_path / "run", "--json", *flags, check=False)
+
+    for flags, last in (("--ic", MERGER, "--dt", 1e-4, "--until", 2.5e-4), 3), (("--until", 6e-4), 6):
+        done = run(*flags)
+        assert done.returncode == 0 and json_lines(done.stdout)[-1]["step"] == last, done.stderr
+    for flags, words in (("--until", 1e-4), "is in the past"), (("--until", -1), "never reached"), (
+            ("--until", 1, "--steps", 9), "excludes"):
+        done = run(*flags)
+        assert done.returncode == 2 and words in done.stderr

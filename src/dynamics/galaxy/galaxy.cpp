@@ -116,6 +116,7 @@ Counts divide_particles(const GalaxyDescription& galaxy) {
     throw InputError("{}: n must give it a particle for each of its {} components, and gives it {}", galaxy.subject,
                      needed, galaxy.count);
   }
+  if (shape.is_point_mass() && galaxy.count > 1) throw InputError("{}: a point mass has n=1", galaxy.subject);
   const auto part_of = [](uint64_t all, double fraction, uint64_t min) {
     return std::clamp(static_cast<uint64_t>(static_cast<double>(all) * fraction + 0.5), min, all - 1);
   };
@@ -198,7 +199,9 @@ TypeSet types_of(const GalaxyShape& shape) {
 class SofteningPlan {
  public:
   SofteningPlan(const std::vector<GalaxyDescription>& galaxies, FineCompanions companions) {
-    const auto host = std::ranges::max_element(galaxies, {}, [](const auto& galaxy) { return galaxy.shape.mass(); });
+    const auto host = std::ranges::max_element(galaxies, {}, [](const GalaxyDescription& galaxy) {
+      return galaxy.shape.is_point_mass() ? 0 : galaxy.shape.mass();
+    });
     if (companions == FineCompanions::apart && host != galaxies.end())
       fine_below_ = kLeastShareOfHostsSoftening * host->default_softening();
     for (const GalaxyDescription& galaxy : galaxies) {
@@ -249,6 +252,7 @@ GalaxyDescription GalaxyDescription::read(KeyValues& given, const DefaultUnits& 
 }
 
 double GalaxyDescription::default_softening() const {
+  if (shape.is_point_mass()) return INFINITY;  // It takes that of the others.
   double reference = kSofteningInSmallestScales * shape.smallest_scale();
   if (shape.disc) {
     reference =
@@ -273,6 +277,9 @@ Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyVal
   const SofteningPlan plan(galaxies, given.has("softening") ? FineCompanions::shared : companions);
   double scale = INFINITY;
   for (const GalaxyDescription& galaxy : galaxies) scale = std::min(scale, galaxy.shape.smallest_scale());
+  if (!galaxies.empty() && std::isinf(scale))
+    throw given.error(
+        "it needs a halo, a disc or a bulge with some mass; a point mass goes only beside a built-in galaxy");
   Recipe recipe{.softening = given.number("softening", plan.common(), 1e-5 * scale, 1e3 * scale)};
   for (const auto& [type, key] :
        {std::pair(kHaloType, "halo_softening"), std::pair(kDiscType, "disc_softening"),
@@ -285,8 +292,9 @@ Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyVal
   std::vector<std::vector<Recipe::Part>> parts_by_galaxy;
   std::vector<std::shared_ptr<LazyEquilibrium>> equilibria;
   for (const GalaxyDescription& galaxy : galaxies) {
-    equilibria.push_back(std::make_shared<LazyEquilibrium>(G, galaxy, hole_softening));
-    std::vector<Recipe::Part>& parts = parts_by_galaxy.emplace_back(make_parts(galaxy, equilibria.back()));
+    const auto equilibrium = std::make_shared<LazyEquilibrium>(G, galaxy, hole_softening);
+    if (!galaxy.shape.is_point_mass()) equilibria.push_back(equilibrium);
+    std::vector<Recipe::Part>& parts = parts_by_galaxy.emplace_back(make_parts(galaxy, equilibrium));
     for (Recipe::Part& part : parts) part.type = plan.type_in(galaxy, part.type);
     if (std::ranges::count(parts, kCompanionType, &Recipe::Part::type) > 0) {
       recipe.notes.push_back(fmt::format(

@@ -70,7 +70,7 @@ bool stays_at_centre(const GalaxyDescription& galaxy, const Physics& surrounding
 // A galaxy that stays at the centre of the external potentials is put in equilibrium with them. One on an orbit has no
 // equilibrium in their tides, which are usually what is studied. Adds a note if it will not stay as it is.
 void settle(GalaxyDescription& galaxy, const Physics& surroundings, std::vector<std::string>& notes) {
-  if (surroundings.external.empty()) return;
+  if (surroundings.external.empty() || galaxy.shape.is_point_mass()) return;
   GalaxyShape& shape = galaxy.shape;
   if (stays_at_centre(galaxy, surroundings)) {
     const double usual_q = shape.disc ? shape.disc->toomre_q : 0;
@@ -219,7 +219,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
     GalaxyDescription galaxy =
         is_imported ? GalaxyDescription{.placement = read_orientation(own)} : GalaxyDescription::read(own, units);
     galaxy.number = number;
-    if (!is_imported) galaxy.count = own.whole("n", 0, 1, kMaxModelParticles);
+    if (!is_imported) galaxy.count = own.whole("n", galaxy.shape.is_point_mass() ? 1 : 0, 1, kMaxModelParticles);
     const MassModel components = is_imported ? MassModel{imported.at(number)} : galaxy.mass_profiles();
     const double mass = is_imported ? components.front().mass : galaxy.shape.mass();
     const auto read_start = [&] {

@@ -46,6 +46,7 @@ Profile combine(const MassModel& components) {
     edge = std::max(edge, component.rows.back().radius);
     if (component.rows[1].radius > 0) innermost = std::min(innermost, component.rows[1].radius);
   }
+  if (edge == 0) return {.mass = whole.mass, .rows = {{.share = 1}}};
   const double log_range = portable::log(edge / innermost);
   for (size_t node = 0; node < kRadialNodes; ++node) {
     whole.rows.push_back({.radius = innermost * portable::exp(log_range * node_at(node, kRadialNodes))});

@@ -241,7 +241,7 @@ GalaxyShape read_shape(KeyValues& given, const DefaultUnits& units) {
   shape.black_hole_mass = read_mass(given, "black_hole_mass", 0, units);
   shape.disc = read_disc(given, shape, mass_factor, length_factor, units);
 
-  if (!shape.halo && !shape.disc && !shape.bulge)
+  if (shape.is_point_mass() && shape.black_hole_mass == 0)
     throw given.error("it needs a halo, a disc or a bulge with some mass");
   if (shape.edge() > kMaxRangeOfScales * shape.smallest_scale()) {
     throw given.error("its edge is over {:g} times farther out than its smallest scale radius", kMaxRangeOfScales);

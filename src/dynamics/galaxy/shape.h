@@ -58,6 +58,8 @@ struct GalaxyShape {
   // Sets `host`, and whatever default depends on that.
   void rest_in(const HostPotential& potential, double G);
   double mass() const;
+  // A black hole with nothing about it. Its smallest scale is infinite, and its edge 0.
+  bool is_point_mass() const { return !halo && !disc && !bulge; }
   double smallest_scale() const;
   double edge() const;
 };
