@@ -16,7 +16,7 @@ A shell settles when a round changes it by under 3e-4, or by less than two of it
 
 ## Pattern speeds
 
-The method is that of Dehnen, Semczuk and Schönrich (2023), as we recall it. A `Binning` has only products of two quantities, so the window and 1 / R are applied afterwards, to 256 rings.
+The method is that of Dehnen, Semczuk and Schönrich (2023), as we recall it. A `Binning` has only products of two quantities, so the window and 1 / R are applied afterwards, to 512 rings. Those were 256 even ones at first, and a tester (a model) got a speed 38% too low with a window of a thousand bar lengths. They are now logarithmic.
 Their program also finds the bar's extent. We ask for it, since a window that moves from step to step would turn the angle by itself.
 
 These compare the speed with the change of the angle, over 25 intervals of 2 Myr in a disc that has formed a bar. The figures are the error of the whole turn, and the worst of one interval.
@@ -37,8 +37,9 @@ They go by a group's bound members, so that a satellite has its own. The catalog
 ## The evolving potential
 
 Debian's galpy has no expansion that changes with time, so the package evaluates the basis itself, in NumPy. The acceleration is a complex-step derivative of the potential, so the basis is written only once.
-Orbits are integrated in the run's coordinates, about centres that move on cubics. The frame's acceleration is that cubic's second derivative, so an orbit in the frame is the very same orbit.
-Differences of the tracked velocities would be smoother, but they disagree with the tracked centres, as above.
+Orbits are integrated in the run's coordinates, about centres that move on cubics, so an orbit in the frame is the very same orbit.
+At first the frame's velocity and acceleration were that cubic's derivatives, which looked consistent. But the cubic forces a wandering nucleus through a steady velocity, and a tester (a model) saw a resting galaxy's frame accelerate 400 times as hard as its own field pulls.
+The frame now has the tracked velocity, which changes linearly between steps, and that line's slope.
 
 In the test, a satellite of a fifth of its host's mass passes, and tracers go round once at a radius of 2. Their median miss is 0.091 with 36,000 particles, and 0.035 with 180,000. So it is the run's own scattering. Without the satellite's series it is 0.56.
 

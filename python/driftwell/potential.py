@@ -60,7 +60,7 @@ def _vectors(name: str, values: Any) -> Array:
 
 @dataclass(frozen=True)
 class _Term:
-    """One series. Each array has the step as its first index."""
+    """One series. Each array has the step as its first index, and the times rise."""
 
     times: Array
     cos: Array  # These two are multiplied by G over the scale radius.
@@ -79,14 +79,15 @@ class _Term:
         return row, (time - self.times[row]) / (self.times[row + 1] - self.times[row])
 
     def path(self, time: float) -> tuple[Array, Array, Array]:
-        """The centre's place, velocity and acceleration, on the cubic that has the first two right at both steps."""
+        """The system's place, velocity and acceleration. The place follows the cubic that fits both steps. But a
+        nucleus wanders against its system, so that cubic's derivatives are noise, and the velocity changes linearly."""
         row, u = self._interval(time)
         span = self.times[row + 1] - self.times[row]
         mean = (self.centres[row + 1] - self.centres[row]) / span
         start, end = self.velocities[row], self.velocities[row + 1]
         second, third = 3 * mean - 2 * start - end, start + end - 2 * mean
-        return (self.centres[row] + span * u * (start + u * (second + u * third)),
-                start + u * (2 * second + 3 * u * third), (2 * second + 6 * u * third) / span)
+        return (self.centres[row] + span * u * (start + u * (second + u * third)), start + u * (end - start),
+                (end - start) / span)
 
     def depth(self, points: Array, time: float) -> Array:
         row, u = self._interval(time)
@@ -121,7 +122,8 @@ class EvolvingPotential:
                                  self._external or other._external)
 
     def frame(self, time: float) -> Answer:
-        """The `centre`, `velocity` and `acceleration` of the first series' frame."""
+        """The `centre`, `velocity` and `acceleration` of the first series' frame. The last is the mean between two
+        steps, so it has the noise of their velocities over the time between them."""
         return self._answer(**dict(zip(("centre", "velocity", "acceleration"), self._terms[0].path(time))))
 
     def field(self, points: Any, time: float, in_frame: bool = False) -> Answer:
@@ -180,6 +182,9 @@ class Expansions(Answer):
         returns their acceleration at points of shape (n, 3). A `sample` is weighted up to the whole selection."""
         if len(self.times) < 2:
             raise BadRequest("an evolving potential needs a series of at least two steps")
+        order = slice(None, None, 1 if self.times[-1] > self.times[0] else -1)
+        if not (np.diff(self.times[order]) > 0).all():
+            raise BadRequest("time turns round within this series; take one series for each direction")
         if self._run["external"] and external is None:
             raise BadRequest(f"the run has external potentials ({', '.join(self._run['external'])}), which no "
                              "expansion holds; give their acceleration as external=lambda points, time: ...")
@@ -189,7 +194,9 @@ class Expansions(Answer):
 
         at_rest = np.zeros((len(self.times), 3))
         factors = (self.G / self.scale / self.sample)[:, None, None, None]
-        term = _Term(self.times, factors * self.cos_coefficients, factors * self.sin_coefficients,
-                     self.get("followed_centre", at_rest + vector("centre", "0,0,0")),
-                     self.get("followed_velocity", at_rest), float(self.scale[-1]), _axes_of(vector("pole", "0,0,1")))
+        rows = (self.times, factors * self.cos_coefficients, factors * self.sin_coefficients,
+                self.get("followed_centre", at_rest + vector("centre", "0,0,0")),
+                self.get("followed_velocity", at_rest))
+        times, cos, sin, centres, velocities = (column[order] for column in rows)
+        term = _Term(times, cos, sin, centres, velocities, float(self.scale[-1]), _axes_of(vector("pole", "0,0,1")))
         return EvolvingPotential([term], self._run_units, abs(self._run["dt"]), external)

@@ -68,15 +68,27 @@ def test_the_frame_accelerates(galaxies: list[Any], tracks: Any) -> None:
                            in_frame=True)
     assert relative.coordinates + centres == pytest.approx(inertial.coordinates, abs=1e-9)
 
-    # The field in the frame, with the frame's own acceleration, is the second derivative of such an orbit.
+    # The field in the frame, with the frame's own acceleration, is how fast such an orbit's velocity changes.
     time, pause = times[1] + 0.2, 1e-3
-    short = both.orbits((2, 0, 0), (0, 0, 0), time + pause * np.arange(3), in_frame=True).coordinates[:, 0]
-    pull = both.field(short[1], time + pause, in_frame=True).acceleration[0]
-    assert np.diff(short, 2, axis=0)[0] / pause**2 == pytest.approx(pull, abs=1e-4)
+    short = both.orbits((2, 0, 0), (0, 0, 0), time + pause * np.arange(3), in_frame=True)
+    pull = both.field(short.coordinates[1], time + pause, in_frame=True).acceleration[0]
+    assert (short.velocities[2, 0] - short.velocities[0, 0]) / (2 * pause) == pytest.approx(pull, abs=1e-4)
     assert np.linalg.norm(both.frame(time).acceleration) > 1e-3
 
     back = both.orbits(inertial.coordinates[-1], inertial.velocities[-1], times[::-1])
     assert back.coordinates[-1] == pytest.approx(tracks.coordinates[0], abs=1e-9)
+
+
+@pytest.mark.parametrize("direction", ["--forward", "--backward"])
+def test_a_wandering_nucleus_does_not_shake_the_frame(direction: str, start_pool: Callable[..., Any]) -> None:
+    run = run_of(start_pool("--ic", "galaxy:n=10000", direction, "--steps", 4, "--keep-every", 1, "--stay"))
+    rows = run.series("expansion", follow={"group": 1}, scale=20)
+    potential, true = rows.to_potential(), run.wait(2).field([(30, 0, 0)]).acceleration[0]
+    assert np.linalg.norm(np.diff(rows.followed_centre, axis=0), axis=1).max() > 0
+    for time in np.linspace(rows.times[0], rows.times[-1], 11):
+        assert np.linalg.norm(potential.frame(time).velocity) < 2
+        pull = potential.field((30, 0, 0), time, in_frame=True).acceleration[0]
+        assert np.linalg.norm(pull - true) < 0.2 * np.linalg.norm(true)
 
 
 def test_at_a_step_it_is_galpys_potential(run: Any) -> None:

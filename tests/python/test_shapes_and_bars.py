@@ -83,6 +83,8 @@ def test_the_speed_of_a_bar_is_not_that_of_its_particles(pool: Any) -> None:
     assert found.amplitude > 0.4 and found.units["pattern_speed"] == "(km/s)/kpc"
     from_below = run.pattern_speed((0, 0, 0), 3, velocity=MOTION, pole=(0, 0, -1))
     assert (from_below.pattern_speed, from_below.angle) == pytest.approx((-found.pattern_speed, -found.angle))
+    far_too_wide = run.pattern_speed((0, 0, 0), 3000, velocity=MOTION, types=[BAR])
+    assert far_too_wide.pattern_speed == pytest.approx(SPEED, rel=0.02)
     assert run.pattern_speed((0, 0, 0), 3, m=4, velocity=MOTION).pattern_speed == pytest.approx(SPEED, rel=0.05)
 
 

@@ -12,7 +12,10 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kRings = 256;  // The window is taken at the middle of each.
+// The window is taken at the middle of each ring. They are spaced logarithmically, so a pattern that is far smaller
+// than the window still spans many. Within this share of the outer radius, the window is under 2e-9.
+constexpr uint64_t kRings = 512;
+constexpr double kInnermost = 1e-5;
 
 // Each is followed by the same moment of the sine.
 enum Moment : uint8_t { kCosine = 0, kOutward = 2, kAround = 4 };
@@ -23,10 +26,11 @@ struct Term {
   double cos_rate = 0, sin_rate = 0;
 };
 
-Term term_of(const Cells& rings, double inner, double outer, int m) {
+Term term_of(const Cells& rings, std::span<const double> edges, int m) {
+  const double inner = edges.front(), outer = edges.back();
   Term term;
   for (size_t ring = 0; ring < kRings; ++ring) {
-    const double u = (static_cast<double>(ring) + 0.5) / kRings, R = inner + u * (outer - inner);
+    const double R = (edges[ring] + edges[ring + 1]) / 2, u = (R - inner) / (outer - inner);
     const double root = 4 * u * (1 - u), window = root * root, slope = 8 * root * (1 - 2 * u) / (outer - inner);
     term.weight += window * rings.mass(ring);
     term.cos += window * rings.moment(ring, kCosine);
@@ -43,9 +47,9 @@ Answerer ask_pattern_speed(Parameters& parameters) {
   pb::Binning binning = read_frame(parameters);
   const std::optional<double> outer = parameters.positive("rmax");
   if (!outer) throw HttpError(400, "give the radius at which the bar ends as rmax, and its centre as centre=x,y,z");
-  const double inner = read_rmin(parameters, 0);
+  const double inner = std::max(read_rmin(parameters, 0), kInnermost * *outer);
   const auto m = static_cast<int>(parameters.whole("m", 1, kMaxHarmonic).value_or(2));
-  *binning.add_axes() = make_axis(pb::QUANTITY_CYLINDRICAL_R, kRings, inner, *outer);
+  *binning.add_axes() = make_axis(pb::QUANTITY_CYLINDRICAL_R, kRings, inner, *outer, /*logarithmic=*/true);
   binning.set_count(true);
   binning.set_mass_words(2);
   for (const pb::Quantity factor : {pb::QUANTITY_ONE, pb::QUANTITY_CYLINDRICAL_VR, pb::QUANTITY_VPHI}) {
@@ -60,8 +64,9 @@ Answerer ask_pattern_speed(Parameters& parameters) {
     const Cells rings(reader, selection, binning);
     uint64_t count = 0;
     for (const uint64_t in_ring : rings.counts()) count += in_ring;
-    Term term = term_of(rings, inner, *outer, m);
-    if (term.weight == 0 && count > 0) term = term_of(Cells::by_count(reader, selection, binning), inner, *outer, m);
+    const std::vector<double> edges = edges_of(binning.axes(0));
+    Term term = term_of(rings, edges, m);
+    if (term.weight == 0 && count > 0) term = term_of(Cells::by_count(reader, selection, binning), edges, m);
     const double cos = term.cos / term.weight, sin = term.sin / term.weight, squared = cos * cos + sin * sin;
     const double speed = (cos * term.sin_rate - sin * term.cos_rate) / (term.weight * m * squared);
     return table_response(reader,
