@@ -9,7 +9,8 @@ from support.discs import G
 
 
 def point(number: int, mass: float) -> str:
-    return ",".join(f"{number}.{key}" for key in ("halo_mass=0", "disc_mass=0", "bulge_mass=0", f"black_hole_mass={mass}"))
+    keys = "halo_mass=0", "disc_mass=0", "bulge_mass=0", f"black_hole_mass={mass}"
+    return ",".join(f"{number}.{key}" for key in keys)
 
 
 def halo(number: int) -> str:
