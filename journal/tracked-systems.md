@@ -140,3 +140,20 @@ Each release served step 0 on four one-thread servers of one busy machine. These
 | | `bound` | 0.17 | 0.18 | 2.1 |
 
 `centres` now sums shells about each nucleus, which probably explains its last tenth or two. `bound` has become slower, since it always surveys the selection and unbinds each source.
+
+### Fewer force passes in an unbinding
+
+`bound` of two overlapping galaxies made 54 force passes over its last sample, since it begins again in each new frame, and most rounds remove only a few particles.
+All frames now share the first pass, and a round that has removed up to 500 particles subtracts their potential directly. These are CPU seconds for `encounter` with 400,000 particles, in one run each on a loaded machine. All gave the same mass, to the last digit.
+
+| Variant | CPU |
+|---|---|
+| Before | 4.7 |
+| No second walks where pulls cancel | 4.9 |
+| That with an accuracy of 1e-2, or 3e-2 | 3.2, 2.7 |
+| **The shared first pass and the subtraction,** which were not timed apart | 2.1 |
+
+The last keeps the run's accuracy. What is left is spread out: the tree's pairs take 15%, the subtraction 11%, and the survey's neighbours 12%.
+
+We also looked for cheap cuts in the wide queries of the working day, with 2 million particles, and found none. A profile with kinematics takes 34 ms of CPU, a histogram 20 and a picture 42.
+No function has over a fifth of that, and the greatest is mostly the unpacking of blocks, which is vectorised already. `centres` takes 350 ms, of which the census has 19% and the search for its parcels' neighbours 21%.

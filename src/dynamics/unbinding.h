@@ -31,7 +31,7 @@ struct Hint {
   std::optional<Vector> velocity;  // or this one.
 };
 
-// Each round computes the potential of the remaining particles alone, with the run's own method. It then removes those
+// Each round finds the potential of the remaining particles alone, to the run's own accuracy. It then removes those
 // with positive energy. In the end the frame is that of the deepest ones.
 BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
                                  const RoundRunner& run);
