@@ -52,3 +52,9 @@ These are CPU seconds of both servers together, for `encounter` with a seed that
 | 40,000 | 0.002 | 0.004 | 0.024 | 0.7 |
 | 400,000 | 0.009 | 0.009 | 0.16 | 2.1 |
 | 4 million | 0.07 | 0.035 | 1.1 | 2.6 |
+
+## Branches that add or remove particles
+
+These were not built. Passing the step through the submitter's machine would be short, but is the very download that they should spare.
+A branch also answers for its parent's steps, and tracks, `since`, replays and the check of a branch's first digest all take both to have the same particles. Each needs a rule first.
+And tracers change the tree's cells, so they would change the other particles' bits unless the tree left them out.
