@@ -17,10 +17,21 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 
 using Terms = std::array<Floats, kTerms>;
 
+// An expansion by itself, or one lane of a packet's.
+struct ExpansionView {
+  HWY_INLINE ExpansionView(const Expansion& whole) : terms(whole.terms.data()), stride(1), scale(whole.scale) {}
+  HWY_INLINE ExpansionView(const DeferredList& packet, int lane, float scale)
+      : terms(reinterpret_cast<const float*>(&packet.terms) + lane), stride(kLanes), scale(scale) {}
+
+  const float* terms;
+  int stride;
+  float scale;
+};
+
 // The same series about other points, one axis at a time by Horner's rule. Terms that go unused cost nothing.
-HWY_INLINE Terms shifted(const Expansion& expansion, const Floats3& offset) {
+HWY_INLINE Terms shifted(const ExpansionView expansion, const Floats3& offset) {
   Terms terms;
-  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = all(expansion.terms[k]);
+  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = all(expansion.terms[k * expansion.stride]);
   DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
     const Floats step = offset[axis] * all(1 / expansion.scale);
     const Floats steps[] = {step, step * all(1.F / 2), step * all(1.F / 3), step * all(1.F / 4)};

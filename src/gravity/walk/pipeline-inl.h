@@ -26,10 +26,10 @@ HWY_INLINE void compute_now([[maybe_unused]] Values&... values) {
 #endif
 }
 
-// Calls each stage with each particle of a leaf. A stage must end with `compute_now` of its results.
-template <class... Stages>
+// Calls each stage with each particle of a leaf, `kLag` particles behind the stage before. A stage must end with
+// `compute_now` of its results.
+template <int kLag = 2, class... Stages>
 HWY_INLINE void for_particles_in_stages(const Stages&... stages) {
-  constexpr int kLag = 2;
 #if HWY_TARGET <= HWY_AVX2
   DW_UNROLL
 #endif
