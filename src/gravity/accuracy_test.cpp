@@ -88,6 +88,8 @@ TEST(Accuracy, HoldsWithTheShortcutsOfLargeRuns) {
   Physics physics = menagerie_physics();
   physics.kernel = Kernel::plummer;
   expect_accurate(physics, menagerie(210'000, 5));
+  for (const Physics& each : {physics, plain_physics(), menagerie_physics()})
+    expect_accurate(each, compact_menagerie(200'000, 6));
 }
 
 TEST(Accuracy, TheRoughKernelsNoticeEveryTightBinary) {
