@@ -132,9 +132,10 @@ class LeanSum {
   HWY_INLINE void forget_own_depths() {
     Floats overlap;
     const Floats depth = Law::depth(Law::soften(all(0), overlap));
-    const Floats deepening = hn::IfThenElseZero(mask_of(kSampled), overlap * all(target_.mass * kDeepening));
-    DW_UNROLL for (int part = 0; part < kParts; ++part) parts_[part].depth -=
-        fma(depth, load(&target_.leaf->mass[part * kWidth]), deepening);
+    DW_UNROLL for (int lane = 0; lane < kLanes; lane += kWidth) {
+      const Floats deepening = hn::IfThenElseZero(mask_of(kSampled >> lane), overlap * all(target_.mass * kDeepening));
+      parts_[lane / kWidth].depth -= fma(depth, load(&target_.leaf->mass[lane]), deepening);
+    }
   }
 
   HWY_INLINE void add_to(LeafPulls& pulls) const {
