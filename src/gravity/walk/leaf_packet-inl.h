@@ -134,7 +134,7 @@ class LeafPacket {
   // Fills the columns from `first` on. `source_at(k)` gives a place in the queue, and the lanes that have that source.
   template <class SourceAt>
   HWY_INLINE void describe(int first, int count, const SourceAt& source_at) {
-    const float inverse_angle = 1 / rules_.lower.angle, blur = 4 * kBlur * target_.radius * inverse_angle;
+    const float inverse_angle = 1 / rules_.lower.angle_for_particles, blur = 4 * kBlur * target_.radius * inverse_angle;
     const float widest = kWidestLeanSource * target_.radius;
     const uint8_t own_class = target_.widest;
     const Cell* const* cells = sources_.cell;
