@@ -32,6 +32,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Trying the default step](trying-the-default-step.md): trial orbits in external potentials, and what an error of the energy is a share of.
 - [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, and why the holes recoil in every substep.
 - [Pipelines and lean multipoles](pipelines.md): a tenth off the step at the same accuracy, nine things that lost, and the roofline that is left.
+- [A leaner force pass](a-leaner-force-pass.md): pair kernels from dot products, tolerances by shape, the roofline, and why a run does not measure its own error.
 - [Stalls and turns](stalls-and-turns.md): where a small pool's step goes, a few per cent off the pass, and turns that end when mail comes.
 - [Weak fields in large runs](weak-fields-in-large-runs.md): why one server took 2 s a step with 1.2 billion particles, and no longer needs to.
 - [Longer time steps](longer-time-steps.md): twice the advised step keeps the profiles but not the energy, so the advice stays.

@@ -1,6 +1,6 @@
 # How much margin the forces have
 
-**The problem.** A faster walk must spend margin, and the accuracy has twice been missed by constants that were fitted to a few inputs. So we first measured the margin of version 11 on many inputs. **No faster walk has been built on it yet.**
+**The problem.** A faster walk must spend margin, and the accuracy has twice been missed by constants that were fitted to a few inputs. So we first measured the margin of version 11 on many inputs. [Version 12](a-leaner-force-pass.md) then spent some of it.
 
 Every particle was compared with a walk at an accuracy of 4e-5, whose own median error against 400 direct sums was at most 1.3e-5. The share is the greatest of any limit of [the reference accuracy](../docs/concepts/validation.md#forces).
 The work is the walk's own count for a particle, in about nanoseconds. The inputs have 210,000 to 800,000 particles unless the table says otherwise, and the thin ones lie in a halo of mass 80, mostly tilted. A few have Plummer's kernel or two softenings.
