@@ -59,16 +59,83 @@ class LeafPacket {
   bool has_fast_self(int lane) const { return leaves_[lane].self == kFast; }
 
   // Returns false if a pair may be blurred. The result is then void.
-  HWY_NOINLINE bool finish(int lane, const DeferredList& deferred_list, LeafForces& result) const {
+  HWY_NOINLINE bool finish(int lane, const DeferredList& deferred_list, LeafForces& result) {
     const Cell& leaf = packet_.cell(lane);
-    const Float3 centre = packet_.offset(lane);
+    LeafPulls pulls = start_pulls(lane), of_crude;
+    DW_UNROLL for (Pull& pull : of_crude) pull = {all(0), {all(0), all(0), all(0)}};
+    List close{sources_.open_list.items, 0};
+    if (list(lane, kCrude).size > 0) add_lean_pairs<CrudeLaw>(lane, kCrude, close, of_crude);
+    if (list(lane, kFair).size > 0) add_lean_pairs<FairLaw>(lane, kFair, close, pulls);
+    const float crude_bias = is_in_spline(leaf) ? CrudeLaw::kBiasInSpline : CrudeLaw::kBiasOutside;
+    const float fair_bias = is_in_spline(leaf) ? FairLaw::kBiasInSpline : FairLaw::kBiasOutside;
+    LeafVectors errors;
+    DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+        errors[part][axis] = fma(of_crude[part].outward[axis], crude_bias, pulls[part].outward[axis] * all(fair_bias));
+      }
+      pulls[part] += of_crude[part];
+    }
+    if (!add_the_rest(lane, close, deferred_list, pulls, result)) return false;
+    if (are_small(leaf, errors, result)) [[likely]]
+      return true;
+    do_without_lean_pairs(lane);
+    pulls = start_pulls(lane);
+    return add_the_rest(lane, {}, deferred_list, pulls, result);
+  }
+
+  // The sum of the sizes of the pulls on a leaf from inside the softening, and a bound that may only spare work.
+  float inner_pulls(int lane) const {
+    const Cell& leaf = packet_.cell(lane);
+    float sum = has_fast_self(lane) ? hn::GetLane(inner_pulls_of(rules_, leaf, all(0), all(size_))) : 0;
+    for (const Kind kind : {kNear, kCrude, kFair, kFast})
+      sum += inner_pulls_on(rules_, leaf, packet_.offset(lane), sources_, list(lane, kind));
+    return sum;
+  }
+  float bound_of_inner_pulls(int lane) const { return leaves_[lane].bound_of_inner_pulls; }
+
+ private:
+  // A smaller leaf would be blurred in the packet's frame, or would need the remainders of its sources.
+  static constexpr float kLeastShareOfRadius = 0x1p-5F;
+  static constexpr float kLeastRadius = 0x1p14F * kGridStep;
+  // In radii of the packet. The offsets of a wider source are too coarse for the lean kernels.
+  static constexpr float kWidestLeanSource = 7;
+
+  // In kernel sizes. A smaller leaf meets only the inside of the spline as pairs, where the laws' potential is biased.
+  static constexpr float kLeastRadiusInSpline = 0.6F;
+  // Outside the spline: the crude law's error over all sources, for the load of one over the leaf's squared radius.
+  static constexpr float kCrudeErrorAtRadius = 0.025F;
+
+  // Times the accuracy. See `are_small`.
+  static constexpr float kNotableError = 4, kLargeError = 16;
+
+  // A source's *tag* is its place in the queue, and these.
+  static constexpr int32_t kPlaceBits = (1 << 27) - 1;
+  static constexpr int32_t kHasCore = 1 << 27;  // See kMinMassForCore.
+  static constexpr int32_t kIsWider = 1 << 28;  // In its softening.
+  static constexpr int32_t kIsOdd = 1 << 29;    // It cannot get a lean kernel.
+  static constexpr int32_t kNoSource = INT32_MIN;
+
+  struct LeafLists {
+    std::array<int, kKinds> begin, end;
+    int tests;
+    Kind self;  // How it meets its own particles, or kKinds if it does not.
+    float bound_of_inner_pulls;
+  };
+
+  using LeafVectors = std::array<Floats3, kLanes / kWidth>;
+
+  HWY_INLINE LeafPulls start_pulls(int lane) const {
     LeafPulls pulls;
     DW_UNROLL for (int first = 0; first < kLanes; first += kWidth) pulls[first / kWidth] =
-        start_pull(rules_, leaf, leaves_[lane].self != kKinds, first);
-    List close{sources_.open_list.items, 0};
-    if (list(lane, kCrude).size > 0) add_lean_pairs<CrudeLaw>(lane, kCrude, close, pulls);
-    if (list(lane, kFair).size > 0) add_lean_pairs<FairLaw>(lane, kFair, close, pulls);
+        start_pull(rules_, packet_.cell(lane), leaves_[lane].self != kKinds, first);
+    return pulls;
+  }
 
+  // Adds all but the lean pairs. Returns whether the others were clear of the blur.
+  HWY_NOINLINE bool add_the_rest(int lane, List close, const DeferredList& deferred_list, LeafPulls& pulls,
+                                 LeafForces& result) const {
+    const Cell& leaf = packet_.cell(lane);
+    const Float3 centre = packet_.offset(lane);
     bool is_clear = true;
     const Pairs fast{list(lane, kFast), has_fast_self(lane)};
     for (int first = 0; first < leaf.count; first += kWidth) {
@@ -89,39 +156,37 @@ class LeafPacket {
     return is_clear;
   }
 
-  // The sum of the sizes of the pulls on a leaf from inside the softening, and a bound that may only spare work.
-  float inner_pulls(int lane) const {
-    const Cell& leaf = packet_.cell(lane);
-    float sum = has_fast_self(lane) ? hn::GetLane(inner_pulls_of(rules_, leaf, all(0), all(size_))) : 0;
-    for (const Kind kind : {kNear, kCrude, kFair, kFast})
-      sum += inner_pulls_on(rules_, leaf, packet_.offset(lane), sources_, list(lane, kind));
-    return sum;
+  // The errors of the lean laws cancel where the sources lie all around, and so do their pulls. Those of a compact
+  // clump do not. So a law must not give much of the force on several particles, or nearly all of it on any.
+  HWY_INLINE bool are_small(const Cell& leaf, const LeafVectors& errors, const LeafForces& forces) const {
+    uint32_t notable = 0, large = 0;
+    for (int first = 0; first < leaf.count; first += kWidth) {
+      const auto size_of = [](const Floats3& v) DW_STAGE { return hn::Abs(v[0]) + hn::Abs(v[1]) + hn::Abs(v[2]); };
+      const Floats error = size_of(errors[first / kWidth]);
+      const Floats force = size_of({load(&forces[0][first]), load(&forces[1][first]), load(&forces[2][first])});
+      notable |= bits_of(error > force * all(kNotableError * rules_.accuracy)) << first;
+      large |= bits_of(error > force * all(kLargeError * rules_.accuracy)) << first;
+    }
+    const uint32_t used = (1U << leaf.count) - 1;
+    return (large & used) == 0 && 4 * std::popcount(notable & used) <= leaf.count;
   }
-  float bound_of_inner_pulls(int lane) const { return leaves_[lane].bound_of_inner_pulls; }
 
- private:
-  // A smaller leaf would be blurred in the packet's frame, or would need the remainders of its sources.
-  static constexpr float kLeastShareOfRadius = 0x1p-5F;
-  static constexpr float kLeastRadius = 0x1p14F * kGridStep;
-  // In radii of the packet. The offsets of a wider source are too coarse for the lean kernels.
-  static constexpr float kWidestLeanSource = 7;
-
-  // Outside the spline: the crude law's error over all sources, for the load of one over the leaf's squared radius.
-  static constexpr float kCrudeErrorAtRadius = 0.025F;
-
-  // A source's *tag* is its place in the queue, and these.
-  static constexpr int32_t kPlaceBits = (1 << 27) - 1;
-  static constexpr int32_t kHasCore = 1 << 27;  // See kMinMassForCore.
-  static constexpr int32_t kIsWider = 1 << 28;  // In its softening.
-  static constexpr int32_t kIsOdd = 1 << 29;    // It cannot get a lean kernel.
-  static constexpr int32_t kNoSource = INT32_MIN;
-
-  struct LeafLists {
-    std::array<int, kKinds> begin, end;
-    int tests;
-    Kind self;  // How it meets its own particles, or kKinds if it does not.
-    float bound_of_inner_pulls;
-  };
+  // Gives all of the leaf's pairs to the fast kernel.
+  HWY_NOINLINE void do_without_lean_pairs(int lane) {
+    LeafLists& lists = leaves_[lane];
+    std::vector<int32_t>& fast = columns_.lists[kFast];
+    const int begin = used_[kFast];
+    fast.resize(std::max<size_t>(fast.size(), begin + lists.tests));
+    for (const Kind kind : {kCrude, kFair, kFast}) {
+      for (const int32_t i : std::span<const int32_t>(list(lane, kind))) {
+        if (sources_.cell[i] != &packet_.cell(lane)) fast[used_[kFast]++] = i;
+      }
+      lists.end[kind] = lists.begin[kind];
+    }
+    lists.begin[kFast] = begin;
+    lists.end[kFast] = used_[kFast];
+    if (lists.self != kKinds) lists.self = kFast;
+  }
 
   bool is_in_spline(const Cell& leaf) const { return !rules_.plummer && leaf.radius <= kRadiusForNewton * size_; }
 
@@ -283,10 +348,8 @@ class LeafPacket {
   };
   HWY_INLINE Limits limits_for(const Cell& leaf, float tolerance) const {
     if (!is_in_spline(leaf)) return {tolerance * leaf.radius * leaf.radius / kCrudeErrorAtRadius, INFINITY};
-    const auto limit = [&]<class Law>(Law) {
-      return leaf.radius > Law::kLeastRadius * size_ ? tolerance * size_ * size_ / Law::kErrorInSpline : 0;
-    };
-    return {limit(CrudeLaw()), limit(FairLaw())};
+    const float load = leaf.radius > kLeastRadiusInSpline * size_ ? tolerance * size_ * size_ : 0;
+    return {load / CrudeLaw::kErrorInSpline, load / FairLaw::kErrorInSpline};
   }
 
   HWY_INLINE void place_odd(int lane, int32_t i, std::vector<const Cell*>& missing) {

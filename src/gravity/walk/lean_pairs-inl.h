@@ -23,14 +23,13 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 // fitted together with the law's own errors, for a spline whose reach is kReach.
 //
 // A law's error is taken to be a source's *load* over a squared distance, times kErrorInSpline for the spline's reach,
-// or kErrorOutside for the nearest pair. Its errors cancel only over a range of distances, so a target must be wider
-// than kLeastRadius of the reach.
+// or kErrorOutside for the nearest pair. If all pairs have about one distance, it may be its *bias* times their pull.
 
 // Both come from the bits of x alone, which are about its logarithm. The force is good to 3% rms.
 struct CrudeLaw {
   static constexpr float kDepthUnit = 1.148559F * 0x1p-64F, kWeightUnit = 1.103462F * 0x1p63F;
   static constexpr float kReach = 2.029374F, kDeepening = 0.241479F;
-  static constexpr float kErrorInSpline = 5e-3F, kErrorOutside = 1e-3F, kLeastRadius = 0.6F;
+  static constexpr float kErrorInSpline = 5e-3F, kErrorOutside = 1e-3F, kBiasInSpline = 0.03F, kBiasOutside = 0.03F;
 
   static HWY_INLINE Floats depth(Floats square) { return guess_inverse_root<0x7f1b65aa>(square); }
   static HWY_INLINE Floats weight(Floats square, Floats depth) {
@@ -43,11 +42,11 @@ struct CrudeLaw {
   }
 };
 
-// The force is good to 0.2% rms, and to 0.4% inside the spline.
+// The force is good to 0.2% rms, and to 0.9% at worst inside the spline.
 struct FairLaw {
   static constexpr float kDepthUnit = 1.120011F, kWeightUnit = -2.608215F;
-  static constexpr float kReach = 1.234071F, kDeepening = 0.288739F;
-  static constexpr float kErrorInSpline = 5e-4F, kErrorOutside = 2e-4F, kLeastRadius = 0.1F;
+  static constexpr float kReach = 1.223398F, kDeepening = 0.298785F;
+  static constexpr float kErrorInSpline = 5e-4F, kErrorOutside = 2e-4F, kBiasInSpline = 0.012F, kBiasOutside = 6e-3F;
 
   static HWY_INLINE Floats depth(Floats square) { return guess_inverse_root(square); }
   static HWY_INLINE Floats weight(Floats square, Floats depth) {
@@ -55,7 +54,7 @@ struct FairLaw {
     return depth * inverse * fma(square, inverse, -1.337097F);
   }
   static HWY_INLINE Floats soften(Floats square, Floats& overlap) {
-    overlap = hn::Max(fma(square, -0.487055F, 0.557269F), all(0));
+    overlap = hn::Max(fma(square, -0.497771F, 0.554529F), all(0));
     return fma(overlap, overlap, square);
   }
 };
