@@ -64,14 +64,15 @@ class LeafPacket {
     LeafPulls pulls = start_pulls(lane), of_crude;
     DW_UNROLL for (Pull& pull : of_crude) pull = {all(0), {all(0), all(0), all(0)}};
     List close{sources_.open_list.items, 0};
-    if (list(lane, kCrude).size > 0) add_lean_pairs<CrudeLaw>(lane, kCrude, close, of_crude);
-    if (list(lane, kFair).size > 0) add_lean_pairs<FairLaw>(lane, kFair, close, pulls);
-    const float crude_bias = is_in_spline(leaf) ? CrudeLaw::kBiasInSpline : CrudeLaw::kBiasOutside;
+    if (list(lane, kCrude).size > 0) add_pairs_outside<CrudeLaw>(lane, kCrude, close, of_crude);
+    if (list(lane, kFair).size > 0)
+      is_in_spline(leaf) ? add_pairs_in_spline(lane, pulls) : add_pairs_outside<FairLaw>(lane, kFair, close, pulls);
     const float fair_bias = is_in_spline(leaf) ? FairLaw::kBiasInSpline : FairLaw::kBiasOutside;
     LeafVectors errors;
     DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-        errors[part][axis] = fma(of_crude[part].outward[axis], crude_bias, pulls[part].outward[axis] * all(fair_bias));
+        errors[part][axis] =
+            fma(of_crude[part].outward[axis], CrudeLaw::kBiasOutside, pulls[part].outward[axis] * all(fair_bias));
       }
       pulls[part] += of_crude[part];
     }
@@ -349,17 +350,15 @@ class LeafPacket {
   HWY_INLINE Limits limits_for(const Cell& leaf, float tolerance) const {
     if (!is_in_spline(leaf)) return {tolerance * leaf.radius * leaf.radius / kCrudeErrorAtRadius, INFINITY};
     const float load = leaf.radius > kLeastRadiusInSpline * size_ ? tolerance * size_ * size_ : 0;
-    return {load / CrudeLaw::kErrorInSpline, load / FairLaw::kErrorInSpline};
+    return {0, load / FairLaw::kErrorInSpline};
   }
 
   HWY_INLINE void place_odd(int lane, int32_t i, std::vector<const Cell*>& missing) {
     const Cell &source = *sources_.cell[i], &leaf = packet_.cell(lane);
     LeafLists& lists = leaves_[lane];
     if (&source == &leaf) [[likely]] {
-      const Limits limits = limits_for(leaf, packet_.tolerance(lane));
-      const float load = load_of(leaf);
-      lists.self = !is_in_spline(leaf) || load >= limits.fair ? kFast : load < limits.crude ? kCrude : kFair;
-      if (lists.self != kFast) columns_.lists[lists.self][lists.end[lists.self]++] = i;
+      lists.self = is_in_spline(leaf) && load_of(leaf) < limits_for(leaf, packet_.tolerance(lane)).fair ? kFair : kFast;
+      if (lists.self == kFair) columns_.lists[kFair][lists.end[kFair]++] = i;
     } else if (!source.is_leaf) {
       sources_.open_list.items[sources_.open_list.size++] = i;
     } else if (source.leaf == nullptr) {
@@ -369,18 +368,19 @@ class LeafPacket {
     }
   }
 
+  HWY_NOINLINE void add_pairs_in_spline(int lane, LeafPulls& pulls) const {
+    LeanSum<FairLaw, true> sum(rules_, packet_.cell(lane), packet_.offset(lane));
+    sum.add(
+        sources_, list(lane, kFair), [](const Cell&) { return 0.F; }, [](int32_t, uint32_t) {});
+    if (leaves_[lane].self == kFair) sum.forget_own_depths();
+    sum.add_to(pulls);
+  }
+
   // Outside the spline, the law's error for the nearest pair must be within the tolerance.
   // Lanes in which it is not are left to the fast kernel: the source joins `close`, with them as its mask.
   template <class Law>
-  HWY_NOINLINE void add_lean_pairs(int lane, Kind kind, List& close, LeafPulls& pulls) const {
+  HWY_NOINLINE void add_pairs_outside(int lane, Kind kind, List& close, LeafPulls& pulls) const {
     const Cell& leaf = packet_.cell(lane);
-    if (is_in_spline(leaf)) {
-      LeanSum<Law, true> sum(rules_, leaf, packet_.offset(lane));
-      sum.add(
-          sources_, list(lane, kind), [](const Cell&) { return 0.F; }, [](int32_t, uint32_t) {});
-      if (leaves_[lane].self == kind) sum.forget_own_depths();
-      return sum.add_to(pulls);
-    }
     // Nearer than 1/64 of the radius, the rounding of the squared distance would show.
     const float least = std::max(rules_.plummer ? 0 : size_, leaf.radius / 64);
     const float floor = std::max(least * least, clear_of_blur((1 + kWidestLeanSource) * target_.radius));
