@@ -2,8 +2,6 @@
 
 **The problem.** On real machines, 30% less CPU made steps 20% shorter, and the force pass is nine tenths of `evolve`'s step. The target was 1.5 times the speed of release 0.7 on one thread, with an aim of 2, at the same promised accuracy.
 
-RESULT
-
 Times are CPU milliseconds for one step of `merger` with two million particles, on a busy Emerald Rapids whose other hardware thread was always in use. One vector operation of 512 bits then takes about 0.29 ns, which is the limit used below.
 Builds that are compared ran at once on one core, and a ratio is good to about 3%. Errors are medians in 1e-4, where the limit is 10. They are of every particle, against a walk at an accuracy of 4e-5, whose own median error against direct sums is about 0.1.
 
@@ -33,8 +31,6 @@ The constants were fitted by linear programming on 20 inputs, to a median of 8.0
 - In soft, heavy discs and shells the crude law's errors added up, since a leaf far smaller than the spline meets only a narrow range of distances. It now needs a leaf of 0.6 of the spline's reach.
 - The thick shell had no single cause. The tolerance fell by a fifth for it, which costs about 7% of the walk on `merger`.
 
-ACCURACY
-
 ## A tolerance from measured errors
 
 `merger` still uses little more than half of its limits, so a run that knew its own error could save a further fifth of the walk, or about 14% of `evolve`'s step. We did not build it.
@@ -57,5 +53,3 @@ ACCURACY
 
 Two faults of the compiler cost more than any of these gained. It kept the kernel's sums in memory while a rare call stood in their loop, and it ignored the unrolling of a loop once its function became a template. Each took 50 to 80 ms until the profile showed it.
 The first test on the portable instruction set found that the potential differed there, since a mask was not shifted for vectors of under four lanes. The older tests had missed the new code, because their outliers keep a run off it.
-
-ROOFLINE

@@ -25,9 +25,10 @@ def test_any_number_of_threads(evolve):
 
 
 @pytest.mark.parametrize("version, seed, steps, digest", [(9, 3, 2, "bb0904d59f7933b64cacb6d937b781aa"),
-                                                          (10, 1, 1, "caaa76a42147cc62bbd322f41faff754")])
+                                                          (10, 1, 1, "caaa76a42147cc62bbd322f41faff754"),
+                                                          (11, 1, 1, "671c3099bbb1590d98ca259892c05628")])
 def test_large_runs_keep_their_bits(evolve, version, seed, steps, digest):
-    """From 200,000 particles on, version 10 takes shortcuts. The digest of version 9 is from release 0.5."""
+    """From 200,000 particles on, version 10 takes shortcuts. Version 9 is as in release 0.5, and 11 as in 0.7."""
     flags = "--softening", 0.3, "--physics-version", version
     assert evolve(f"merger:n=2.1e5,seed={seed}", steps, *flags).digests[-1] == digest
 
