@@ -17,22 +17,25 @@ constexpr size_t kMinSubtreeBytes = 2;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
 constexpr size_t kMaxRangesAskedEarly = 16;
 
-// Calls `visit(index, openers)` for each branch node of the tree that someone would open.
-template <class Visit>
+// Calls `visit(index, openers)` for each branch node of the tree that someone would open, except below the nodes of
+// which `is_own(node)` is true. Those are most of the tree.
+template <class IsOwn, class Visit>
 void for_opened_branch_nodes(const TopTree& top, uint32_t index, CellSelector& cell_selector,
-                             CellSelector::Openers parents, const Visit& visit) {
+                             CellSelector::Openers parents, const IsOwn& is_own, const Visit& visit) {
+  if (is_own(top.node(index))) return;
   const CellSelector::Openers openers = cell_selector.openers(top.cell(index), parents);
   if (openers.empty()) return;
   const uint32_t children = top.node(index).children;
   if (children == 0) return visit(index, openers);
-  for_opened_branch_nodes(top, children, cell_selector, openers, visit);
-  for_opened_branch_nodes(top, children + 1, cell_selector, openers, visit);
+  for_opened_branch_nodes(top, children, cell_selector, openers, is_own, visit);
+  for_opened_branch_nodes(top, children + 1, cell_selector, openers, is_own, visit);
 }
 
 // For each server, the targets that would open one of its branch nodes. `keepers_of(index)` says whose that is.
-template <class Keepers>
+template <class IsOwn, class Keepers>
 std::map<ServerId, std::vector<Target>> targets_by_keeper(const Rules& rules, const TopTree& top,
-                                                          std::span<const Target> targets, const Keepers& keepers_of) {
+                                                          std::span<const Target> targets, const IsOwn& is_own,
+                                                          const Keepers& keepers_of) {
   CellSelector cell_selector(rules, targets);
   std::map<ServerId, std::vector<bool>> is_near;
   const auto mark = [&](uint32_t index, CellSelector::Openers openers) {
@@ -40,7 +43,7 @@ std::map<ServerId, std::vector<Target>> targets_by_keeper(const Rules& rules, co
       cell_selector.mark(openers, is_near.try_emplace(keeper, targets.size()).first->second);
     }
   };
-  for_opened_branch_nodes(top, TopTree::kRoot, cell_selector, cell_selector.everyone(), mark);
+  for_opened_branch_nodes(top, TopTree::kRoot, cell_selector, cell_selector.everyone(), is_own, mark);
   std::map<ServerId, std::vector<Target>> result;
   for (const auto& [keeper, near] : is_near) {
     std::vector<Target>& its_targets = result[keeper];
@@ -128,7 +131,8 @@ void RemoteCells::ask_early(const Domain& domain, std::span<const Summary> bucke
     if (owners.erase(domain.self()) > 0 && top.node(index).count <= kBucketSize) owners.clear();
     return owners;
   };
-  for (auto& [server, near] : targets_by_keeper(rules_, top, targets, present_owners)) {
+  const auto is_own = [&](const TopTree::Node& node) { return domain.contains(node.name); };
+  for (auto& [server, near] : targets_by_keeper(rules_, top, targets, is_own, present_owners)) {
     out.push_back({server, encode({.targets = std::move(near)})});
     peers_[server].owes_early_reply = true;
   }
@@ -151,7 +155,10 @@ void RemoteCells::foresee(std::shared_ptr<const TopTree> top, std::span<const ui
     if (cell.is_stub()) want(cell, 1);
     return std::span(&cell.owner, cell.is_stub() ? 1 : 0);
   };
-  for (auto& [server, near] : targets_by_keeper(rules_, *top_, targets, want_if_lacking)) {
+  const auto is_own = [&](const TopTree::Node& node) {
+    return branch_nodes_within(node, own_branch_nodes) == node.end_branch_node - node.first_branch_node;
+  };
+  for (auto& [server, near] : targets_by_keeper(rules_, *top_, targets, is_own, want_if_lacking)) {
     peers_[server].next.targets = std::move(near);
   }
 }
