@@ -36,6 +36,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Weak fields in large runs](weak-fields-in-large-runs.md): why one server took 2 s a step with 1.2 billion particles, and no longer needs to.
 - [Longer time steps](longer-time-steps.md): twice the advised step keeps the profiles but not the energy, so the advice stays.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
+- [Fewer bytes in a step](fewer-bytes-in-a-step.md): where a pooled server's CPU and bytes go outside the walk, coarser kicks, a lossless code for cells, and what is left.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
 
