@@ -74,7 +74,7 @@ All four together, and a little bolder, saved 21% with six servers, but took 59 
 
 - **We first dropped the remainder of every cell whose rms radius was over 8,192 grid steps.** `HoldsInTinyClumpsAndOlderVersionsDoubtWhereTheyMiss` failed: a little dust makes a tiny, heavy clump's cell wide, and inside the softening that cell acts on the clump itself.
   A cell must now also be wider than the core of every kernel, so that it never acts from nearer than its radius.
-- We expected to round centres and quadrupoles, as the study's prototype did for 10 ms. A lossless code comes within about 3 bytes of its 18 for a closed cell, so nothing else is rounded.
+- We expected to round centres and quadrupoles, as the study's prototype did for 10 ms. By our count, a lossless code comes within about 3 bytes of its 18 for a closed cell, so nothing else is rounded.
 - We expected the new code to be quicker too. It takes as long as the old one for fewer cells.
 
 ## What stands in the way
