@@ -38,6 +38,8 @@ The rows from the cells down are what a pool adds to `evolve`. They fell only fr
 | **Sent** | **7.00** | **5.15** |
 | Written | 6.61 | 4.94 |
 
+A trial build with a looser walk for version 12 sent 4.67 bytes, of which cells were 2.01. That was one run with two servers on each core, in which only 1.2% migrated. With 1.6% it would be about 4.9.
+
 ## What each change gained
 
 | Change | Its own gain | Bits |
