@@ -43,7 +43,8 @@ void scale_tolerances(fmm::Rules& rules, float factor) {
 
 // For errors that are `margin` times smaller than the attempt's.
 fmm::Rules rules_with_margin(fmm::Rules rules, const FieldScale& scale, int attempt, float margin) {
-  rules.most_cancellation = INFINITY;  // The sample takes the place of the second walks.
+  rules.walks_again = false;  // The sample takes the place of those walks.
+  rules.most_cancellation = INFINITY;
   rules.precise |= attempt >= 2 || kErrorOfFastPairs * margin > kShareOfFastPairs * rules.accuracy * scale.strength;
   rules.has_shortcuts = false;  // Their errors add up on a lattice, and later we measured no gain from them.
   rules = rules.for_tree(scale.box, scale.count);
