@@ -6,7 +6,7 @@
 //
 // - While the step waits for other servers, they all run freely.
 // - While it computes, one for which a client waits is held to a share of the CPU time that the step really gets.
-//   Its work may be urgent, though, and is then not held at all.
+//   Its work may be urgent, though, and is then not held at all, unless the step is late.
 // - The others wait for the step's next wait. If it has long left them no time, they take turns at one such share.
 #pragma once
 
@@ -19,6 +19,8 @@
 #include "env/runtime.h"
 
 namespace driftwell {
+
+Duration read_cpu_clock(clockid_t clock);
 
 // The rule itself, without threads or clocks. `step_cpu` is the CPU time that the step's thread has used so far.
 class RightOfWay {
@@ -58,6 +60,7 @@ class StepGate {
   // What the gate knows of one thread that gives way.
   struct Waiter {
     std::atomic<Precedence> precedence = Precedence::none;
+    Precedence most_if_late = Precedence::share;
     Duration turn{};
     Instant checked{};
     Duration cpu_time{};         // At that check,
@@ -71,16 +74,20 @@ class StepGate {
   void watch_this_thread();
   void step_job_began();
   void step_job_ended();
+  // Whether the pool will probably wait for this server's step.
+  void set_late(bool is_late) { is_late_ = is_late; }
+  Precedence precedence_of(const Waiter& waiter) const;
   // On the waiter's own thread. Returns when it may go on.
   void pass(Waiter& waiter);
   // No thread waits from now on.
   void open();
 
  private:
-  Duration step_cpu() const;
+  Duration step_cpu() const { return read_cpu_clock(step_clock_); }
 
   const Clock& clock_;
   std::atomic<bool> is_open_;
+  std::atomic<bool> is_late_ = false;
   std::atomic<clockid_t> step_clock_ = CLOCK_PROCESS_CPUTIME_ID;
   std::mutex mutex_;  // Guards all below.
   std::condition_variable step_waits_;
