@@ -36,6 +36,7 @@ class BitWriter {
     pending_ = word;
     used_ = static_cast<int>(bit % 64);
   }
+  size_t size() const { return 8 * words_.size() + (used_ + 7) / 8; }
   void put_flag(bool flag) { put(flag, 1); }
   // Its leading bits.
   void put_float(float value, int width = 32) { put(std::bit_cast<uint32_t>(value) >> (32 - width), width); }
@@ -69,9 +70,9 @@ class BitWriter {
   }
 
   Bytes take() {
-    const size_t size = 8 * words_.size() + (used_ + 7) / 8;
+    const size_t bytes = size();
     words_.push_back(pending_);
-    return Bytes(reinterpret_cast<const char*>(words_.data()), size);
+    return Bytes(reinterpret_cast<const char*>(words_.data()), bytes);
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "gravity/exchange/remote_cells.h"
 
+#include <ranges>
 #include <set>
 
 #include "gravity/exchange/cell_codec.h"
@@ -14,6 +15,8 @@ constexpr int kLevelBits = 4;
 constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
 constexpr size_t kMinSubtreeBytes = 4;
+// A new connection sends 14 kB in its first round trip, so a reply of this size gains nothing from an outline.
+constexpr size_t kBytesOfAShortReply = 8'000;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
 constexpr size_t kMaxRangesAskedEarly = 16;
 
@@ -58,22 +61,46 @@ bool have_same_moments(const Cell& a, const Cell& b) {
          std::ranges::equal(a.remainder, b.remainder, same) && std::ranges::equal(a.quadrupole, b.quadrupole, same);
 }
 
+// Decides where the outline of a reply ends.
+class Outline {
+ public:
+  Outline(const Rules& rules, std::span<const Target> targets) : lanes_(rules, as_lanes(targets)) {}
+
+  // `bytes` have been written of the present part.
+  bool leaves_out(const Cell& cell, size_t bytes) {
+    return bytes_before_ + bytes > kBytesOfAShortReply && lanes_.openers(cell, lanes_.everyone()).empty();
+  }
+  void end_part(size_t bytes) { bytes_before_ += bytes; }
+
+ private:
+  static std::vector<Target> as_lanes(std::span<const Target> targets) {
+    std::vector<Target> lanes(targets.begin(), targets.end());
+    for (Target& lane : lanes) lane.kind = Target::Kind::lane;
+    return lanes;
+  }
+
+  CellSelector lanes_;
+  size_t bytes_before_ = 0;
+};
+
 // One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
 class PartWriter {
  public:
-  PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets)
-      : top_(top), cell_selector_(rules, targets) {}
+  PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets, Outline* outline)
+      : top_(top), outline_(outline), cell_selector_(rules, targets) {}
 
   void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.openers(cell, cell_selector_.everyone())); }
 
   BitWriter writer;
   std::vector<const Cell*> lent;
+  std::vector<bool> is_promised;  // For each of those.
 
  private:
   void add(const Cell& cell, int levels, CellSelector::Openers openers) {
     if (cell.owner != 0) return put_foreign(writer, cell, top_->node_of(cell)->name);
-    if (levels <= 0 && openers.empty()) {
+    if (levels <= 0 && (openers.empty() || (outline_ != nullptr && outline_->leaves_out(cell, writer.size())))) {
       lent.push_back(&cell);
+      is_promised.push_back(!openers.empty());
       return put_stub(writer, cell);
     }
     put_opened(writer, cell);
@@ -87,8 +114,18 @@ class PartWriter {
   }
 
   const TopTree* top_;  // Not needed below published nodes.
+  Outline* outline_;    // Null if the reply is whole.
   CellSelector cell_selector_;
 };
+
+// Those that the writer of a subtree keeps, in the order of their handles.
+void list_stubs(const Cell& cell, std::vector<const Cell*>& stubs) {
+  if (cell.is_stub()) {
+    if (!cell.by_name) stubs.push_back(&cell);
+  } else if (!cell.is_leaf) {
+    for (const Cell& child : std::span(cell.children, 2)) list_stubs(child, stubs);
+  }
+}
 
 // A reply comes in parts, so that several threads can write it and read it.
 size_t part_count(size_t cells) { return std::min(cells, kMaxParts); }
@@ -214,36 +251,73 @@ std::vector<const Cell*> RemoteCells::choose_published(std::span<const Target> t
   return cells;
 }
 
-Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
-  const bool is_early = kind_of(request) == Message::early_request;
-  BitReader reader = open_message(request, is_early ? Message::early_request : Message::request);
-  const auto levels = static_cast<int>(reader.get(kLevelBits));
-  std::vector<Target> targets(reader.get_count());
-  for (Target& target : targets) target = Target::get(reader);
-  std::vector<const Cell*> cells(reader.get_count());
-  for (const Cell*& cell : cells) cell = &read_kept_cell(peer, reader);
-  BitWriter heading = start_message(Message::reply);
-  if (is_early) cells = choose_published(targets, heading);
+RemoteCells::Request RemoteCells::decode(const Peer& peer, ByteView bytes, BitWriter& heading) const {
+  const bool is_early = kind_of(bytes) == Message::early_request;
+  BitReader reader = open_message(bytes, is_early ? Message::early_request : Message::request);
+  Request request{.levels = static_cast<int>(reader.get(kLevelBits))};
+  request.targets.resize(reader.get_count());
+  for (Target& target : request.targets) target = Target::get(reader);
+  request.cells.resize(reader.get_count());
+  for (const Cell*& cell : request.cells) cell = &read_kept_cell(peer, reader);
+  if (is_early) request.cells = choose_published(request.targets, heading);
+  return request;
+}
 
-  std::vector<Bytes> parts(part_count(cells.size()));
+Bytes RemoteCells::answer_outside_walk(uint64_t outside_walk, ByteView request) {
+  Peer& peer = outside_walks_[outside_walk];
+  BitWriter heading = start_message(Message::reply);
+  const Request asked = decode(peer, request, heading);
+  return answer(peer, asked, std::move(heading), false);
+}
+
+Bytes RemoteCells::answer(Peer& peer, const Request& request, BitWriter heading, bool may_outline) const {
+  std::optional<Outline> outline;
+  if (may_outline && !request.targets.empty()) outline.emplace(rules_, request.targets);
+  std::vector<Bytes> parts(part_count(request.cells.size()));
   std::vector<std::vector<const Cell*>> lent(parts.size());
-  deal(parts.size(), [&](size_t i) {
-    PartWriter part(rules_, top_.get(), targets);
-    for (const Cell* cell : cells_of_part(cells, i)) part.add(*cell, levels);
+  std::vector<std::vector<bool>> is_promised(parts.size());
+  const auto write = [&](size_t i) {
+    PartWriter part(rules_, top_.get(), request.targets, outline ? &*outline : nullptr);
+    for (const Cell* cell : cells_of_part(request.cells, i)) part.add(*cell, request.levels);
     parts[i] = part.writer.take();
     lent[i] = std::move(part.lent);
-  });
+    is_promised[i] = std::move(part.is_promised);
+    if (outline) outline->end_part(parts[i].size());
+  };
+  if (outline) {
+    for (size_t i = 0; i < parts.size(); ++i) write(i);
+  } else {
+    deal(parts.size(), write);
+  }
+
+  std::vector<bool> promises;  // For each stub of the reply.
   size_t size = 0;
   for (size_t i = 0; i < parts.size(); ++i) {
     heading.put_number(peer.lent.size());
     heading.put_number(parts[i].size());
     peer.lent.insert(peer.lent.end(), lent[i].begin(), lent[i].end());
+    for (size_t stub = 0; stub < lent[i].size(); ++stub) {
+      if (is_promised[i][stub]) peer.promised.cells.push_back(lent[i][stub]);
+    }
+    promises.insert(promises.end(), is_promised[i].begin(), is_promised[i].end());
     size += parts[i].size();
   }
+  peer.promised.cells.empty() ? promises.clear() : void(peer.promised.targets = request.targets);
+  heading.put_number(promises.size());
+  for (const bool promise : promises) heading.put_flag(promise);
   Bytes reply = heading.take();
   reply.reserve(reply.size() + size);
   for (const Bytes& part : parts) reply += part;
   return reply;
+}
+
+void RemoteCells::send_details(size_t bytes, std::vector<CellMessage>& out) {
+  for (size_t written = 0; owes_details() && written < bytes; owed_.pop_front()) {
+    Peer& peer = peers_.at(owed_.front());
+    const Request promised = std::exchange(peer.promised, {});
+    out.push_back({owed_.front(), answer(peer, promised, start_message(Message::reply), false)});
+    written += out.back().bytes.size();
+  }
 }
 
 void RemoteCells::attach(const Cell& stub, const Cell& whole) {
@@ -278,10 +352,13 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
     first_handles.push_back(heading.get_number());
     sizes.push_back(heading.get_number());
   }
+  std::vector<bool> promises(heading.get_count());
+  for (auto&& promise : promises) promise = heading.get_flag();
   ByteReader body(heading.rest());
   std::vector<ByteView> parts;
   for (const size_t size : sizes) parts.push_back(body.take(size));
 
+  std::vector<std::vector<const Cell*>> stubs(parts.size());
   deal(parts.size(), [&](size_t i) {
     BitReader reader(parts[i]);
     SubtreeReader subtrees{reader, rules_.keeps_remainders, workspace_.threads.local().tree,
@@ -290,8 +367,17 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
       Cell whole;
       subtrees.get(&whole);
       is_early ? void(const_cast<Cell&>(*stub) = whole) : attach(*stub, whole);
+      if (promises.empty()) continue;
+      if (whole.is_stub()) throw DataError("an outline lacks a cell that was asked for");
+      list_stubs(whole, stubs[i]);
     }
   });
+
+  auto promise = promises.begin();
+  for (const Cell* stub : stubs | std::views::join) {
+    if (promise == promises.end()) throw DataError("an outline has too many stubs");
+    if (*promise++) peer.awaited.push_back(stub);
+  }
 }
 
 // A node is left out if the top has a coarser one in its place.
@@ -304,25 +390,34 @@ void RemoteCells::place_early_cells() {
 }
 
 void RemoteCells::receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out) {
-  // A peer has at most one request and one reply under way, and the two touch different things.
-  std::set<std::pair<ServerId, Message>> seen;
-  for (const Received& cell_message : cell_messages) {
-    if (!seen.emplace(cell_message.from, kind_of(cell_message.bytes)).second)
-      throw DataError("a peer wrote out of turn");
-    peers_[cell_message.from];
+  // A peer has at most one request and one reply under way, and the two touch different things. But a reply may be an
+  // outline and its details, which are read in that order.
+  std::map<std::pair<ServerId, bool>, std::vector<ByteView>> by_peer_and_way;
+  for (const auto& [from, bytes] : cell_messages) {
+    const bool is_reply = kind_of(bytes) == Message::reply;
+    std::vector<ByteView>& messages = by_peer_and_way[{from, is_reply}];
+    messages.push_back(bytes);
+    const bool is_owed_details = !peers_[from].promised.cells.empty();
+    if (!is_reply && (messages.size() > 1 || is_owed_details)) throw DataError("a peer wrote out of turn");
   }
-  std::vector<Bytes> answers(cell_messages.size());
-  deal(cell_messages.size(), [&](size_t i) {
-    const Received& cell_message = cell_messages[i];
-    Peer& peer = peers_.at(cell_message.from);
-    if (kind_of(cell_message.bytes) != Message::reply) {
-      answers[i] = answer(peer, cell_message.bytes);
-    } else {
-      fill_in(cell_message.from, peer, cell_message.bytes);
+  const std::vector tasks(by_peer_and_way.begin(), by_peer_and_way.end());
+  std::vector<Bytes> answers(tasks.size());
+  deal(tasks.size(), [&](size_t i) {
+    const auto [from, is_reply] = tasks[i].first;
+    Peer& peer = peers_.at(from);
+    if (is_reply) {
+      for (const ByteView reply : tasks[i].second) fill_in(from, peer, reply);
+      return;
     }
+    BitWriter heading = start_message(Message::reply);
+    const Request request = decode(peer, tasks[i].second.front(), heading);
+    answers[i] = answer(peer, request, std::move(heading), true);
   });
-  for (size_t i = 0; i < cell_messages.size(); ++i) {
-    if (!answers[i].empty()) out.push_back({cell_messages[i].from, std::move(answers[i])});
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    if (answers[i].empty()) continue;
+    const ServerId to = tasks[i].first.first;
+    out.push_back({to, std::move(answers[i])});
+    if (!peers_.at(to).promised.cells.empty()) owed_.push_back(to);
   }
   if (top_) place_early_cells();
 }
