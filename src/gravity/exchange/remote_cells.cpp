@@ -15,8 +15,8 @@ constexpr int kLevelBits = 4;
 constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
 constexpr size_t kMinSubtreeBytes = 4;
-// A new connection sends 14 kB in its first round trip, so a reply of this size gains nothing from an outline.
-constexpr size_t kBytesOfAShortReply = 8'000;
+// An outline costs a message, and the moments of the stubs that it promises. A reply of this size is not worth that.
+constexpr size_t kBytesOfAShortReply = 30'000;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
 constexpr size_t kMaxRangesAskedEarly = 16;
 
