@@ -14,7 +14,7 @@ namespace {
 constexpr int kLevelBits = 4;
 constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
-constexpr size_t kMinSubtreeBytes = 4;
+constexpr size_t kMinSubtreeBytes = 2;
 // An outline costs a message, and the moments of the stubs that it promises. A reply of this size is not worth that.
 constexpr size_t kBytesOfAShortReply = 30'000;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
@@ -86,8 +86,8 @@ class Outline {
 // One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
 class PartWriter {
  public:
-  PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets, Outline* outline)
-      : top_(top), outline_(outline), cell_selector_(rules, targets) {}
+  PartWriter(const TopTree* top, CellSelector cell_selector, Outline* outline)
+      : top_(top), outline_(outline), cell_selector_(std::move(cell_selector)) {}
 
   void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.openers(cell, cell_selector_.everyone())); }
 
@@ -97,13 +97,13 @@ class PartWriter {
 
  private:
   void add(const Cell& cell, int levels, CellSelector::Openers openers) {
-    if (cell.owner != 0) return put_foreign(writer, cell, top_->node_of(cell)->name);
+    if (cell.owner != 0) return cells_.put_foreign(cell, top_->node_of(cell)->name);
     if (levels <= 0 && (openers.empty() || (outline_ != nullptr && outline_->leaves_out(cell, writer.size())))) {
       lent.push_back(&cell);
       is_promised.push_back(!openers.empty());
-      return put_stub(writer, cell);
+      return cells_.put_stub(cell);
     }
-    put_opened(writer, cell);
+    cells_.put_opened(cell);
     if (cell.is_leaf) return;
     for (const Cell& child : std::span(cell.children, 2)) {
       if (!child.is_stub()) child.is_leaf ? prefetch(std::span(child.leaf, 1)) : prefetch(std::span(child.children, 2));
@@ -116,6 +116,7 @@ class PartWriter {
   const TopTree* top_;  // Not needed below published nodes.
   Outline* outline_;    // Null if the reply is whole.
   CellSelector cell_selector_;
+  CellWriter cells_{writer};
 };
 
 // Those that the writer of a subtree keeps, in the order of their handles.
@@ -276,8 +277,9 @@ Bytes RemoteCells::answer(Peer& peer, const Request& request, BitWriter heading,
   std::vector<Bytes> parts(part_count(request.cells.size()));
   std::vector<std::vector<const Cell*>> lent(parts.size());
   std::vector<std::vector<bool>> is_promised(parts.size());
+  const CellSelector cell_selector(rules_, request.targets);
   const auto write = [&](size_t i) {
-    PartWriter part(rules_, top_.get(), request.targets, outline ? &*outline : nullptr);
+    PartWriter part(top_.get(), cell_selector, outline ? &*outline : nullptr);
     for (const Cell* cell : cells_of_part(request.cells, i)) part.add(*cell, request.levels);
     parts[i] = part.writer.take();
     lent[i] = std::move(part.lent);
@@ -361,11 +363,11 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   std::vector<std::vector<const Cell*>> stubs(parts.size());
   deal(parts.size(), [&](size_t i) {
     BitReader reader(parts[i]);
-    SubtreeReader subtrees{reader, rules_.keeps_remainders, workspace_.threads.local().tree,
-                           from,   first_handles[i],        names_};
+    CellReader subtrees(reader, rules_);
+    CellReader::Destination destination{workspace_.threads.local().tree, from, first_handles[i], names_};
     for (const Cell* stub : cells_of_part(cells, i)) {
       Cell whole;
-      subtrees.get(&whole);
+      subtrees.get_subtree(destination, &whole);
       is_early ? void(const_cast<Cell&>(*stub) = whole) : attach(*stub, whole);
       if (promises.empty()) continue;
       if (whole.is_stub()) throw DataError("an outline lacks a cell that was asked for");
