@@ -200,7 +200,9 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share
   start(Queue::preparing, "preparing", 0);
   start(Queue::answering, "answering", kGatedNiceness);
   start(Queue::indexing, "indexing", kGatedNiceness);
-  waiters_[static_cast<size_t>(Queue::bulk_queries)].most_if_late = Precedence::none;
+  // Some server is always late, and a wide query needs them all. So its work keeps a share, and only longer work waits.
+  for (const Queue queue : {Queue::bulk_queries, Queue::indexing})
+    waiters_[static_cast<size_t>(queue)].most_if_late = Precedence::none;
   // Most of their jobs take less than a time slice, for which each would otherwise wait.
   for (const Queue queue : {Queue::small_queries, Queue::lookups, Queue::wide_queries}) {
     threads_[static_cast<size_t>(queue)]->submit(ask_for_short_time_slices);

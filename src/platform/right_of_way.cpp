@@ -42,9 +42,9 @@ Duration RightOfWay::next_turn(bool is_awaited, Duration last_turn, Duration use
   return turn;
 }
 
-bool RightOfWay::may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now) const {
+bool RightOfWay::may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now, bool is_late) const {
   if (!competes(step_cpu)) return true;
-  return step_cpu >= turn && (is_awaited || unrelieved(now) >= kLongestPause);
+  return step_cpu >= turn && (is_awaited || unrelieved(now) >= (is_late ? 2 : 1) * kLongestPause);
 }
 
 void StepGate::watch_this_thread() {
@@ -88,7 +88,7 @@ void StepGate::pass(Waiter& waiter) {
     const Precedence present = precedence_of(waiter);
     if (present == Precedence::urgent) return true;
     const bool is_awaited = present != Precedence::none;
-    return rule_.may_run(is_awaited, is_awaited ? waiter.turn : turn, step_time, clock_.now());
+    return rule_.may_run(is_awaited, is_awaited ? waiter.turn : turn, step_time, clock_.now(), is_late_);
   };
   while (!is_open_ && !may_run()) {
     const bool has_timed_out = step_waits_.wait_for(lock, kLookAgainAfter) == std::cv_status::timeout;

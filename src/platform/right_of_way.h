@@ -27,7 +27,7 @@ class RightOfWay {
  public:
   // A thread may run this far ahead of its share.
   static constexpr Duration kPiece = std::chrono::milliseconds(5);
-  // The slowest of 80 one-core servers computes for about this long between its waits.
+  // The slowest of 80 one-core servers computes for about this long between its waits. A late step gets twice that.
   static constexpr Duration kLongestPause = std::chrono::seconds(2);
 
   // The threads together get `share` of the CPU, which is between 0 and 1.
@@ -40,7 +40,7 @@ class RightOfWay {
   Duration next_turn(bool is_awaited, Duration last_turn, Duration used, Duration step_cpu);
   // The step's thread has stood at that value for a while, so it is blocked and the CPU is free.
   void notice_standstill(Duration step_cpu) { stands_at_ = step_cpu; }
-  bool may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now) const;
+  bool may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now, bool is_late = false) const;
 
  private:
   Duration times_step(Duration other) const { return std::chrono::duration_cast<Duration>(other * step_per_other_); }

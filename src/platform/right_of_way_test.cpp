@@ -84,6 +84,13 @@ TEST_F(RightOfWayTest, AStepThatIsBlockedHoldsUpNothing) {
   EXPECT_FALSE(rule.may_run(true, turn, step_cpu + 1ms, now));
 }
 
+TEST_F(RightOfWayTest, ALateStepHoldsOtherWorkUpForLongerButNotForEver) {
+  rule.set_computing(true, now);
+  EXPECT_TRUE(rule.may_run(false, {}, step_cpu, now + 3s));
+  EXPECT_FALSE(rule.may_run(false, {}, step_cpu, now + 3s, true));
+  EXPECT_TRUE(rule.may_run(false, {}, step_cpu, now + 5s, true));
+}
+
 TEST(StepGate, NoWorkIsUrgentBesideALateStepAndSomeGetsNoShare) {
   const EventLoop clock;
   StepGate gate(clock, 0.1);

@@ -45,9 +45,9 @@ constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
 // galaxy's core they are 0.2 in every step. Longer ones come from a slow peer (journal/what-faults-cost.md).
 constexpr double kMaxWaitInALoad = 0.25;
 
-// A server is late if it takes this many times as long as the mean one. About a sixth of a day's servers do, and the
-// last takes 1.5 times as long even without queries (journal/the-last-server.md).
-constexpr double kLateOverTheMean = 1.2;
+// A server is late if it takes this many times as long as the mean one. About a fifth of a day's servers do. Even
+// without queries, the last of 24 takes 1.5 times as long, and the last of 320 takes 2.7 (journal/the-last-server.md).
+constexpr double kLateOverTheMean = 1.25;
 // A walk begins by joining the top of the tree and reading its peers' cells.
 constexpr double kShareOfAWalkWithoutCost = 0.1;
 
