@@ -1,6 +1,5 @@
 #include "gravity/exchange/remote_cells.h"
 
-#include <ranges>
 #include <set>
 
 #include "gravity/exchange/cell_codec.h"
@@ -376,9 +375,11 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   });
 
   auto promise = promises.begin();
-  for (const Cell* stub : stubs | std::views::join) {
-    if (promise == promises.end()) throw DataError("an outline has too many stubs");
-    if (*promise++) peer.awaited.push_back(stub);
+  for (const std::vector<const Cell*>& of_part : stubs) {
+    for (const Cell* stub : of_part) {
+      if (promise == promises.end()) throw DataError("an outline has too many stubs");
+      if (*promise++) peer.awaited.push_back(stub);
+    }
   }
 }
 
