@@ -20,6 +20,8 @@ namespace driftwell {
 
 using namespace balance;
 
+std::string g_planned, g_observed;
+
 struct Balancer::State {
   BalanceMode mode;
   std::mt19937_64 random;
@@ -103,6 +105,21 @@ struct Balancer::State {
   // The fourth stage.
   Plan place_replicas(Draft& draft, Replace replace, const Plan& current) {
     place_backups(draft, replace, random);
+    g_planned.clear();
+    draft.recount();
+    for (WorkerIndex i = 0; i < draft.workers.size(); ++i) {
+      const Worker& w = draft.workers[i];
+      int borrowed = 0, lent = 0, own = 0;
+      for (const DraftSlice& s : draft.slices) {
+        own += s.owner == i;
+        borrowed += s.owner == i && s.lent;
+        lent += s.home == i && s.owner != i;
+      }
+      char text[300];
+      snprintf(text, sizeof text, " %08llx:%.3f:%.3g:%.3g:%.3f:%.3f:%d:%d:%d:%.0f:%.0f", (unsigned long long)w.id,
+               w.finish_s(w.hot_work), w.speed, w.lasting_speed, w.noise, w.wander, own, borrowed, lent, w.owned, w.backed_up);
+      g_planned += text;
+    }
     servers = draft.workers.size();
     planned_counts.clear();
     new_backups.clear();
@@ -177,6 +194,12 @@ void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   const std::vector<Sample> samples = state.costs.observe(plan, loads);
   const bool consecutive = std::exchange(state.observed, !samples.empty());
   if (samples.empty()) return;
+  g_observed.clear();
+  for (const Sample& s : samples) {
+    char text[300];
+    snprintf(text, sizeof text, " %08llx:%.4g:%.4g:%.3f", (unsigned long long)s.server, s.work, s.moving_work, s.busy_s);
+    g_observed += text;
+  }
   state.speeds.observe(samples);
   if (state.mode != BalanceMode::adaptive) return;
   state.hot_regions.observe(state.costs.bins(), plan.parents.size());

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
+#include <fstream>
+#include <map>
+
 namespace driftwell {
 namespace {
 
@@ -25,6 +29,25 @@ void trace_record(ServerId self, const char* way, std::span<const ServerId> peer
 }  // namespace
 
 void trace_job(ServerId self, Step step, const char* phase, const char* stage) {
+  static std::string last;
+  if (spdlog::should_log(spdlog::level::trace) && std::exchange(last, stage) != stage && last != "none") {
+    static std::map<int, std::string> names;
+    std::map<std::string, double> times;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task")) {
+      const int tid = std::stoi(entry.path().filename());
+      if (!names.contains(tid)) {
+        std::ifstream file(entry.path() / "comm");
+        std::getline(file, names[tid]);
+        std::ranges::replace(names[tid], ' ', '_');
+      }
+      timespec time{};
+      if (clock_gettime((~static_cast<unsigned>(tid) << 3) | 6, &time) == 0)
+        times[names[tid]] += static_cast<double>(time.tv_sec) * 1e3 + static_cast<double>(time.tv_nsec) / 1e6;
+    }
+    std::string line;
+    for (const auto& [name, ms] : times) line += fmt::format(" {}={:.0f}", name, ms);
+    spdlog::trace("{:08x} cpu {} {}{}", self, step.value, stage, line);
+  }
   spdlog::trace("{:08x} job {} {} {}", self, step.value, phase, stage);
 }
 

@@ -9,7 +9,9 @@
 #include "run/reports.h"
 #include "store/wire.h"
 
+#include <spdlog/spdlog.h>
 namespace driftwell {
+extern std::string g_planned, g_observed;
 namespace {
 
 bool has_new_holder(const Plan& before, const Plan& after) {
@@ -137,6 +139,8 @@ void StepCoordinator::announce(Planned planned) {
   planning_ = false;
   if (quiet()) last_progress_ = parts_.context.now();
   planned_ = planned_ + 1;
+  spdlog::trace("0 planned {}{}", planned_.value, g_planned);
+  spdlog::trace("0 observed {}{}", planned_.value - 2, g_observed);
   if (has_new_holder(*latest_.plan, *planned.plan)) last_fill_ = planned_;
   pb::Message message;
   message.set_stint(parts_.stint);
