@@ -45,7 +45,7 @@ steps = [s for s in sorted(R) if workers(s) and workers(s + 1) and not {s - 1, s
          and start < min(r["top"] for r in workers(s).values()) < end]
 def top(s): return np.median([r["top"] for r in workers(s).values()])
 med = np.median([top(s + 1) - top(s) for s in steps])
-steps = [s for s in steps if top(s + 1) - top(s) < 2 * med]
+steps = [s for s in steps if top(s + 1) - top(s) < 3 * med]
 f = lambda v: f"{np.mean(v):.2f}" if len(v) else "-"
 print(f"{len(steps)} calm steps of {f([top(s+1)-top(s) for s in steps])}")
 print(cp.describe(T.chain(end), start, len([s for s in R if workers(s) and start < top(s) < end])))
@@ -75,12 +75,12 @@ for s in steps:
         rows.append(row)
 groups = {"all": rows, "last": [r for r in rows if r["rank"] == 0], "2nd": [r for r in rows if r["rank"] == 1], "3rd": [r for r in rows if r["rank"] == 2],
           "lastpub": [r for r in rows if r["lastpub"]], "awaits": [r for r in rows if r["awaits"]]}
-for v in (1, .5, .4, .1): groups[v] = [r for r in rows if r["speed"] == v]
-keys = "rank speed top kick0 kick drift0 drift mig pub next awaits wcells busy waited n share cellsMB recMB sentMB".split()
+for v in (1, .5): groups[v] = [r for r in rows if r["speed"] == v]
+keys = "speed kick0 kick drift0 mig pub next awaits wcells busy waited n sentMB".split()
 print("group count", *keys)
 for g, v in groups.items(): print(g, len(v), *(f([r[k] for r in v]) for k in keys))
-for part in ("w", "t", "all"):
-    for g in ("last", 1, .5):
+for part in ("w", "all"):
+    for g in ("last", 1)[part == "all":]:
         v = [r[part] for r in groups[g] if part in r]
         tot = collections.Counter()
         for x in v: tot.update(x)
@@ -105,6 +105,8 @@ if X:
     for lag in (1, 2, 4):
         pairs = [(x, by[s + lag, i]) for (s, i), x in by.items() if (s + lag, i) in by]
         print("corr", lag, g3([np.corrcoef([a[k] for a, _ in pairs], [b[k] for _, b in pairs])[0, 1] for k in range(len(names))]))
+    print("wander", f([r["planned"][4] for r, _ in X]), "noise", f([r["planned"][3] for r, _ in X]), "borrowed", f([r["planned"][6] for r, _ in X]), "planned max", f([max(p) / np.mean(p) for s in steps if (p := [r["planned"][0] for r, _ in X if r["s"] == s])]))
+    sys.exit()
     print("server speed last n slices borrowed lent backedup cellsMB wcells noise | log parts")
     for i in sorted({r["i"] for r, _ in X}, key=index_of.get):
         v = [r for r, _ in X if r["i"] == i]

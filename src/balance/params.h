@@ -4,9 +4,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 
 namespace driftwell::balance {
 
+inline double env(const char* name, double usual) { return getenv(name) ? atof(getenv(name)) : usual; }
 // ---- What things cost ----
 
 // Work is counted in the units of Piece::cost, which are nanoseconds of one fast core. These values come from the
@@ -55,7 +57,7 @@ inline constexpr size_t kMinPieces = 4;        // For each slice.
 inline constexpr size_t kMaxPieces = 64;
 
 inline constexpr int kSmoothedSteps = 32;    // Noise of 10% then leaves an error of about 2% in a lasting speed.
-inline constexpr double kSwingGain = 0.3;    // The weight of the newest step in a swing. Real traces give 0.25 to 0.5.
+inline const double kSwingGain = env("kSwingGain", 0.3);    // The weight of the newest step in a swing. Real traces give 0.25 to 0.5.
 inline constexpr double kAlarmGain = 0.4;    // Added to that, for a step that is slow enough to be half of a jump.
 inline constexpr double kFirstNoise = 0.1;   // The spread of the logarithm of one step's speed, until it is measured.
 inline constexpr double kPoolGain = 0.25;    // The weight of the newest step in a running mean over the whole pool.
@@ -121,21 +123,19 @@ inline constexpr double kUsualMiss = 1.25;  // A server's particles, over those 
 
 // A finishing time, over the ideal, below which a server lends none of its own slices. A smaller imbalance is for the
 // cuts to mend. They cannot follow speeds that wander, so the limit falls by a multiple of the wander.
-inline constexpr double kLendAbove = 1.22;
+inline const double kLendAbove = env("kLendAbove", 1.22);
 inline constexpr double kLendForWander = 1.5;
 // The same, in an epoch's first steps.
 inline constexpr double kUrgentLateness = 1.4;
 // The finishing time, over the ideal, at which a server's work delays the pool as much as the mean server's does.
 inline constexpr double kUsualLateness = 1.08;
-static_assert(kUsualLateness < kLendAbove);
 // Times Draft::sharpness, which holds for normal noise. Real noise has a heavier tail.
-inline constexpr double kTradeSharpness = 0.5;
+inline const double kTradeSharpness = env("kTradeSharpness", 0.5);
 inline constexpr double kMaxTradeSharpness = 30;
 // Shares of one server's step. A loan costs bytes and peers at both ends. A change of owner costs the loading of a
 // slice, and its price keeps slices from going back and forth.
-inline constexpr double kLoanPrice = 0.08;
-inline constexpr double kTakeoverPrice = 0.02;
-static_assert(kTakeoverPrice < kLoanPrice);
+inline const double kLoanPrice = env("kLoanPrice", 0.08);
+inline const double kTakeoverPrice = env("kTakeoverPrice", 0.02);
 // A new leader trusts its predecessor's domains if most servers finish within this share of the ideal time.
 inline constexpr double kRoughBalance = 0.15;
 
@@ -153,7 +153,7 @@ inline constexpr double kWanderWithoutOutlook = 0.1;
 // How late a server may be left, over the ideal. Each is tried. A small tolerance moves cuts far, because every server
 // between a late one and an early one has to pass the difference on.
 inline constexpr double kTolerances[] = {0, 0.02, 0.04, 0.07, 0.11, 0.15, 0.2};
-inline constexpr double kYoungLoanTolerance = 0.15;
+inline const double kYoungLoanTolerance = env("kYoungLoanTolerance", 0.15);
 // A move must be repaid within the horizon. After a large move the horizon starts short and grows by one each step,
 // because a pool that has just changed is likely to change again.
 inline constexpr int kMaxHorizonSteps = 60;
@@ -165,12 +165,12 @@ inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less t
 inline constexpr double kMinNoise = 0.02;
 // A pool of so many servers, with this much noise, is turbulent. Real ones under queries have 0.15 to 0.25. There a
 // large move must be the best choice in so many plans of one epoch in a row (journal/what-faults-cost.md).
-inline constexpr size_t kFewestTurbulentServers = 32;
+inline const size_t kFewestTurbulentServers = static_cast<size_t>(env("TURB", 32));
 inline constexpr double kTurbulentNoise = 0.12;
 inline constexpr int kPlansForALargeMove = 8;
 
 // A server with less than the first share of the work that it could do gets more, whether that pays at once or not.
-inline constexpr double kIdleShare = 0.7;
+inline const double kIdleShare = env("kIdleShare", 0.7);
 inline constexpr double kIdleGrowth = 0.2;  // In one step, over the mean server's work.
 
 // Shares of a step. Dealing out less hot work would give more servers more peers, and gain little.

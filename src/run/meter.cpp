@@ -56,6 +56,7 @@ void Meter::stop_computing() {
 // A machine that gives the process only a part of a core stretches all threads' times alike. On one with cores to
 // spare, the step's thread has run all the time, and has lost nothing.
 double Meter::lost_to_queries_s() const {
+  if (getenv("RAW")) return 0;
   const CpuTimes used = while_computing();
   if (used.process <= used.queries) return 0;
   const double stretched_s = busy_s_ * seconds(used.queries) / seconds(used.process);
