@@ -17,7 +17,7 @@ void Pace::end_walk() { cost_of_a_particle_ = walk_.cost / std::max(walk_.partic
 
 bool Pace::is_late(Instant now) const {
   const double expected_cost = cost_of_a_particle_ * walk_.particles;
-  static const double kLateOverTheMean = getenv("LATE") ? atof(getenv("LATE")) : 1.2;
+  static const double kLateOverTheMean = getenv("LATE") ? atof(getenv("LATE")) : 1.25;
   if (!mean_ || !(expected_cost > 0)) return false;
   const double done = kShareOfAWalkWithoutCost + (1 - kShareOfAWalkWithoutCost) * walk_.cost / expected_cost;
   const bool is_behind = walk_.busy_s > kLateOverTheMean * mean_->walk_s * done;

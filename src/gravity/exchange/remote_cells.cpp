@@ -16,7 +16,7 @@ constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
 constexpr size_t kMinSubtreeBytes = 2;
 // An outline costs a message, and the moments of the stubs that it promises. A reply of this size is not worth that.
-constexpr size_t kBytesOfAShortReply = 30'000;
+const size_t kBytesOfAShortReply = getenv("WHOLE") ? SIZE_MAX / 2 : 30'000;
 // A node of the last top that reaches over more ranges than this was not expected to be opened.
 constexpr size_t kMaxRangesAskedEarly = 16;
 
