@@ -84,15 +84,17 @@ class Resizer {
   }
 
   // The least move after which no server is later than the tolerance allows, and idle servers have more to do.
-  Option within(double tolerance) const {
+  Option within(double tolerance, bool creeps = false) const {
     Option option{.bounds = present_, .ends_loans = ends_loans_};
     // The domain of an absent server stays in place while it has slices on loan, so that the server can return to it.
     // The domains between two such share their work among themselves.
     for (size_t begin = 0, end = 0; begin < capacities_.size(); begin = ++end) {
       while (end < capacities_.size() && !stays_in_place(end)) ++end;
       const Bounds row(&present_[begin], &present_[end] + 1);
-      std::ranges::copy(resized(std::span(capacities_).subspan(begin, end - begin), row, tolerance),
-                        &option.bounds[begin]);
+      const auto caps = std::span(capacities_).subspan(begin, end - begin);
+      Bounds b = resized(caps, row, tolerance);
+      if (creeps && b == row) b = crept(caps, row);
+      std::ranges::copy(b, &option.bounds[begin]);
     }
     for (size_t i = 0; i < capacities_.size(); ++i) {
       for (size_t b = option.bounds[i]; b < option.bounds[i + 1]; ++b) {
@@ -118,6 +120,7 @@ class Resizer {
   }
 
   void add_slice(const DraftSlice& slice, bool lent) {
+    if (lent && slice.home != kNobody && draft_.workers[slice.home].may_take_over()) lent_[slice.home] += slice.work;
     if (lent) others_[draft_.bins[slice.begin].assignee].work += kLoanOverhead * draft_.mean_work;
     for (size_t b = slice.begin; b < slice.end; ++b) {
       const DraftBin& bin = draft_.bins[b];
@@ -176,6 +179,39 @@ class Resizer {
     }
     places = with_gaps_at_most(with_gaps_at_least(places, least), most);
     return one_bin_each(row, within_limits(row, bounds_at(work_, places, bounds)));
+  }
+
+  Bounds crept(std::span<const Capacity> row, const Bounds& bounds) const {
+    const std::vector<double> places = places_of(work_, bounds);
+    const size_t n = row.size();
+    if (n < 2) return bounds;
+    std::vector<double> load(n), speed(n), flow(n + 1);  // flow[i]: place i moves up.
+    for (size_t i = 0; i < n; ++i) {
+      if (row[i].worker == kNobody || !row[i].may_grow) continue;
+      const Worker& w = draft_.workers[row[i].worker];
+      speed[i] = w.lasting_speed * std::pow(w.speed / w.lasting_speed, K("SW", 0.5));
+      load[i] = places[i + 1] - places[i] + row[i].other_work + K("HM", 1) * (lent_[row[i].worker] - row[i].borrowed);
+    }
+    const double ideal = draft_.ideal_s();
+    for (int sweep = 0; sweep < 60; ++sweep) {
+      for (size_t i = 1; i < n; ++i) {
+        if (speed[i - 1] == 0 || speed[i] == 0) continue;
+        const double a = (load[i - 1] - flow[i - 1]) / speed[i - 1], b = (load[i] + flow[i + 1]) / speed[i];
+        const double r = 1 / speed[i - 1] + 1 / speed[i];
+        const double d = b - a;
+        const double pull = std::copysign(std::max(std::abs(d) - K("DB", 0.05) * ideal, 0.0), d);
+        flow[i] = pull / (r * (1 + K("LAM", 0.1)));
+      }
+    }
+    std::vector<double> to = places;
+    for (size_t i = 1; i < n; ++i) {
+      const double cap = K("CAP", 0.02) * ideal * std::min(speed[i - 1], speed[i]);
+      double f = std::clamp(K("G", 0.3) * flow[i], -cap, cap);
+      const size_t taker = f > 0 ? i - 1 : i;
+      if (places[taker + 1] - places[taker] + 2 * cap > row[taker].max_work) f = 0;
+      to[i] += f;
+    }
+    return one_bin_each(row, within_limits(row, bounds_at(work_, to, bounds)));
   }
 
   // Limits are on particles, and a domain that has moved may hold more of them for the same work.
@@ -238,6 +274,7 @@ class Resizer {
   double horizon_steps_;
   double loan_steps_ = 0;  // For how long the remaining loans are expected to last beyond the horizon, in all.
   Bounds present_;
+  std::vector<double> lent_ = std::vector<double>(draft_.workers.size());
   std::vector<bool> fixed_;      // For each bin.
   std::vector<double> work_{0};  // Running sums over the bins that are not fixed.
   std::vector<double> count_{0};
@@ -253,7 +290,7 @@ double min_gain(const Draft& draft) {
   for (const Worker& worker : draft.workers) {
     feigned += std::pow(worker.lasting_error(), 2) / std::max(worker.noise, kMinNoise) / servers;
   }
-  return kMinGain + kDoubtWeight * std::sqrt(2 * std::log(servers + 1)) * feigned;
+  return K("MG", 0) + kMinGain + kDoubtWeight * std::sqrt(2 * std::log(servers + 1)) * feigned;
 }
 
 }  // namespace
@@ -270,6 +307,7 @@ bool resize_domains(Draft& draft, Partition& partition) {
     const Resizer resizer(draft, partition, ends_loans);
     if (!ends_loans) {
       best = resizer.within(kNoTolerance);
+      if (K("CREEP", 0) > 0) { double c = best.cost_s; best = resizer.within(kNoTolerance, true); best.cost_s = c; }
       best.cost_s -= partition.horizon_steps * (min_gain(draft) * draft.ideal_s() + kNegligibleS);
     }
     for (const double tolerance : kTolerances) {
