@@ -317,6 +317,7 @@ class Server {
     http.limits = HttpLimits::for_server(usable_memory_bytes(config_), max_open_files());
     http.limits.threads = max_threads_for_requests();
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
+    http.step_is_late = [this] { return workers_.step_is_late(); };
     http.metered_cores = config_.threads * query_config().cpu_share;
     http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};
     http.is_search = searches_for_systems;

@@ -76,6 +76,8 @@ class ThreadWorkers final : public Executor {
   void set_precedence(Queue queue, Precedence precedence) override;
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;
+  // Whether a late step computes now, with no core to spare for other work. Any thread.
+  bool step_is_late() const { return is_busy(Queue::compute) && gate_.guards_late_step(); }
 
  private:
   class ComputePool;

@@ -76,6 +76,8 @@ class StepGate {
   void step_job_ended();
   // Whether the pool will probably wait for this server's step.
   void set_late(bool is_late) { is_late_ = is_late; }
+  // Whether other work would now take CPU time from such a step, if it computes.
+  bool guards_late_step() const { return is_late_ && !is_open_; }
   Precedence precedence_of(const Waiter& waiter) const;
   // On the waiter's own thread. Returns when it may go on.
   void pass(Waiter& waiter);

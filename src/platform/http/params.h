@@ -70,6 +70,9 @@ constexpr size_t kMaxWaitingConnections = 384;
 // The gaps between the steps of a run that advances are shorter than this.
 constexpr auto kRunIsIdleAfter = std::chrono::seconds(2);
 constexpr auto kMeterTickEvery = std::chrono::milliseconds(20);
+// Past this size, which holds a cutout of 100,000 particles, an answer gives way to a late step. Sending 100 MB at full
+// speed takes half of a core for two seconds (journal/downloads-and-late-steps.md).
+constexpr uint64_t kBytesOfAShortAnswer = 8 << 20;
 // Even a server that gives queries no share of its CPU must answer about its status.
 constexpr double kMinCores = 0.02;
 // The work of the kernel, of TLS and of Asio cannot be timed for one connection, so it is charged at these prices.
