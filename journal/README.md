@@ -156,6 +156,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
+- [Shapes, bars and orbits](shapes-bars-and-orbits.md): the iterated tensor and the pattern speed as plain reductions, and the evolving potential.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.
@@ -198,6 +199,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Takes and leases are built, and held back](takes-and-leases-held-back.md): where they are, and which tests they fail.
 - [An ordinary network](an-ordinary-network.md): the day with small packets and Reno, release 0.7's figures on it, and where a step's 3 s go.
+- [Stripes](stripes.md): further connections that carry a step's bursts over an ordinary network, and what they cost.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bugs/caches-exceed-a-small-machine.md).
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.
@@ -236,8 +238,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A server that wakes from a pause can answer from a deleted run (open)](bug-woken-server-answers-from-a-deleted-run.md)
 - [A group that has merged can come back, and the pair's ID can flip (open)](bug-merged-groups-come-back.md)
+- [A server that wakes from a pause can answer from a deleted run (open)](bug-woken-server-answers-from-a-deleted-run.md)
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)
