@@ -81,6 +81,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walked the slices of a late owner, which gained nothing and was deleted.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
+- [Where the time goes on hundreds of machines](where-the-time-goes.md): each phase's long tail, and why the last servers are last.
+- [Downloads give way to a late step](downloads-and-late-steps.md)
 - [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.

@@ -49,4 +49,4 @@ Power losses and disk caps came from outside, some seconds off their plan. That 
 
 No release since 0.6 has run at this size, and no day at this size has been traced.
 **With 1.2 billion particles on 600 machines, when do half, nine tenths and all of the servers finish each phase of a step, what do they do until then, and why are the last ones last?**
-On 80 machines the slowest server cost far less than on 600, so no smaller pool answers that. One day is played before this release's work on speed, and one after it.
+On 80 machines the slowest server cost far less than on 600, so no smaller pool answers that. No more than 320 could be had, and [their days have an entry of their own](where-the-time-goes.md).

@@ -1,0 +1,64 @@
+# Where the time goes on hundreds of machines
+
+**The question.** When do half, nine tenths and all of the servers finish each phase of a step, what do they do until then, and why are the last ones last?
+On 80 machines the slowest server had cost far less than [on 600](the-day-on-600-machines.md), so only a large pool could tell.
+
+**This is not the full size.** The job has 600 servers. We were allowed 500 machines at most, a start of 497 failed, and we then asked for and got 321.
+So the day had 320 servers of one virtual core, with 640 million particles, the usual speeds, faults and researchers, and large packets. Their bare steps differed by a factor of two, and their network costs them more CPU than a real one would.
+
+The method is `working_day.py` with `--trace`, whose table comes from `bench/day/timeline.py`. The reports are in `bench/records/320`.
+N and the identity sum were right in every commit. Digests and answers were not compared with anything, since one machine cannot hold such a step.
+
+## Before the work on speed
+
+426e7306 played one day of 600 s with the seed 80601. **It made 876 steps an hour. A step took 4.11 s, which is 5.3 times the limit of its code, and 13 times that of the multipliers.**
+
+| The least time of a step | Seconds | How it was counted |
+|---|---|---|
+| This code, with perfect balance and nothing else to do | **0.78** | `evolve` took 0.56 s for a server's particles on these machines, and the mean server has 0.715 of a core |
+| The same, if only the walk's multiplications counted | 0.32 | They need about 385 of the 930 cycles that a particle takes |
+| The network | 0.13 | A server sends 16 MB a step, which would take that long at 1 Gbit/s. It can overlap with computing |
+| Hops that nothing can overlap | 0.09 | Migrants, borders, two rounds of summaries, a request and its cells, at 15 ms each |
+| The disk | None | 26 MB a step, written while the next step computes |
+
+Steps between faults took 3.55 s, and faults added 0.56 s to the mean. The table has the mean of 117 rounds without a new epoch, in seconds from the moment at which the median server got the top of the tree.
+
+| Phase | Half | 90% | The last | The long tail |
+|---|---|---|---|---|
+| The top has arrived | 0.00 | 0.06 | 0.17 | 0.11 |
+| Forces and kick | 0.74 | 1.14 | 2.52 | **1.38** |
+| Drift | 0.87 | 1.34 | 2.66 | 1.32 |
+| Migrants taken in | 2.12 | 2.69 | 2.87 | 0.18 |
+| Tree published | 2.66 | 2.83 | 3.38 | **0.55** |
+| The next top has arrived | 3.55 | | | |
+
+| Until 90% had published their trees | Share of the time |
+|---|---|
+| The step was at work | 32%: forces 20, tree 5, kick 4, drift 2, migrants 1 |
+| It waited | 68%: for migrants 41, borders 15, summaries 5, cells 4, a slice 2, the plan or the top 1 |
+| A core of full speed computed | 40%: the step 30, queries and background work 7, the loop 3 |
+| It sent and received | 18%: our network thread 3, and 15 outside the process, which is mostly the virtual network |
+| It stored, or waited for the disk | 1% |
+| The host took it away | 6% |
+| It was idle | 35% |
+
+| Why the last server to kick was last | Rounds | Its seconds behind the 90% |
+|---|---|---|
+| Other work took its core | 68 | 1.36 |
+| The host took its core | 29 | 1.60 |
+| It waited for cells | 12 | 1.17 |
+| It had more computing than usual | 4 | 1.09 |
+| A planned fault | 4 | 0.96 |
+
+No server was last more than five times. A finer count by threads, over 120 rounds, found that the last server was sending a large cutout to its client in 38, and was a holder of one in 14. In 46 the largest thing that was unusual about it was time that the host took, often for two or three steps in a row.
+
+| Queries | Median | 99th percentile |
+|---|---|---|
+| Small | 0.22 s | 1.7 s |
+| Wide | 0.45 s | 3.2 s |
+| Large cutouts | 4.6 s | 27 s |
+
+All 10,975 queries were answered. The 17 faults and the returns of their servers opened 16 epochs, and the longest gap between commits was 17 s.
+
+**So it is the tail.** Nine servers in ten have kicked after 1.14 s, and everything after that waits for a few. We had expected the mean server's work and the balancer's shares to matter more: a share that was always too large explained no round at all.
+The work that follows from this is [to keep queries off a late server](the-last-server.md), [downloads included](downloads-and-late-steps.md), and to mend faults inside the epoch.
