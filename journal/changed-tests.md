@@ -692,3 +692,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. **Stricter.**
 - A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
 - The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bugs/merged-groups-came-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **Awaiting review.**
+- `test_shares_stay_bounded_through_the_densest_moment` now runs on the cores that are kept for tests which watch the clock ("Give the test of shares in a collapse room for its eight servers"). It failed once with 108,281 particles on one server, where the limit is 100,000, while the machine's load was about 200. Shares follow the servers' measured speeds, so on crowded cores the test measured the crowd: beside other work, the largest share of four runs was 44,000 to 84,000 before that day's changes, and 56,000 to 70,000 after them. The failed run's log was not kept, so this cause is inferred. The limit, the scene and the seed are the same. Awaiting review.

@@ -52,6 +52,7 @@ def test_a_local_run_that_cannot_fit_in_this_machine_is_refused(driftwell, tmp_p
     assert done.returncode == 2 and "MiB of memory" in done.stderr
 
 
+@pytest.mark.roomy
 def test_shares_stay_bounded_through_the_densest_moment(start_pool, reference):
     steps, flags = 30, ("--dt", FREE_FALL / 24)
     pool = start_pool("--ic", IC, "--servers", 8, "--steps", steps, *flags)
