@@ -339,6 +339,7 @@ void RemoteCells::attach(const Cell& stub, const Cell& whole) {
 
   Cell& cell = const_cast<Cell&>(stub);  // No walk runs meanwhile.
   cell.count = whole.count;
+  cell.heaviest = whole.heaviest;
   cell.lost_mass = whole.lost_mass;
   whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
 }
