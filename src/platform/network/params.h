@@ -21,11 +21,25 @@ constexpr size_t kMaxOfALink = 16;
 constexpr size_t kMaxOfAServer = 256;
 // A link's need follows its bursts of so many seconds.
 constexpr size_t kSecondsOfBursts = 32;
-// Once the first stripes are open, new ones come only at these rates. So a congested path, on which each is soon
-// spoilt, is left with hardly any, and the handshakes take at most 2% of a core.
+// A link may have so many before it knows its path. Each loss or stall takes one away, and it earns one with so many
+// bytes, sent or received. So a peer with a bad path does not close the window of all stripes.
+constexpr size_t kFirstOfALink = 8;
+constexpr size_t kBytesToEarnOne = 3 << 20;
+// Once the first stripes are open, new ones come only at these rates. The handshakes then take at most 2% of a core.
 constexpr double kDialsOfALinkPerSecond = 1;
 constexpr double kDialsOfAServerPerSecond = 8;
 constexpr size_t kMaxDialsATick = 4;
+
+// ---- The window of all stripes ----
+
+constexpr int64_t kFirstWindowBytes = 1 << 20;
+constexpr int64_t kMaxDebtBytes = 1 << 20;
+// These two cancel where one packet of 1,500 bytes in a thousand is lost.
+constexpr int64_t kDeliveredForAByte = 16;
+constexpr int64_t kPriceOfALoss = 90'000;
+// A full queue drops many packets, which TCP finds within a timeout. Together they take only about a third of the
+// window.
+constexpr Duration kOverflowLasts = 300ms;
 
 // ---- Pieces ----
 

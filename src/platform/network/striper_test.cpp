@@ -108,7 +108,7 @@ class StriperTest : public testing::Test {
   }
 
   void close(std::list<Wire>::iterator stripe) {
-    striper_.remove(*stripe);
+    striper_.remove(*stripe, now_);
     stripes_.erase(stripe);
   }
 
@@ -118,7 +118,8 @@ class StriperTest : public testing::Test {
   std::list<Wire> stripes_;
   bool is_numbering_ = false;
   Outbox outbox_;
-  Striper striper_{link_};
+  StripeWindow shared_;
+  Striper striper_{link_, shared_};
   Gatherer gatherer_;
   std::array<std::deque<Packet>, kLanes> awaited_;
 };
