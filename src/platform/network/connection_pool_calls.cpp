@@ -300,7 +300,7 @@ void ConnectionPool::tend_stripes() {
     open += link->bundle->stripes();
   }
   counters_.open_stripes = open;
-  const std::vector<size_t> grants = share_stripes(demands, stripe_window_.is_congested() ? 0 : config_.max_stripes);
+  const std::vector<size_t> grants = share_stripes(demands, stripe_window_.is_open() ? config_.max_stripes : 0);
   for (size_t i = 0; i < bundles.size(); ++i) bundles[i]->set_grant(grants[i]);
 
   for (size_t dials = 0; dials < stripes::kMaxDialsATick && stripe_dials_.has_one(clock_.now()); ++dials) {

@@ -32,13 +32,14 @@ constexpr size_t kMaxDialsATick = 4;
 
 // ---- The window of all stripes ----
 
-constexpr int64_t kFirstWindowBytes = 1 << 20;
-constexpr int64_t kMaxDebtBytes = 1 << 20;
-// These two cancel where one packet of 1,500 bytes in a thousand is lost.
-constexpr int64_t kDeliveredForAByte = 16;
-constexpr int64_t kPriceOfALoss = 90'000;
-// A full queue drops many packets, which TCP finds within a timeout. Together they take only about a third of the
-// window.
+constexpr int64_t kFirstSharedBytes = 1 << 20;
+constexpr int64_t kLeastSharedBytes = 256 << 10;  // Twenty links send as much by themselves.
+constexpr uint64_t kDeliveredForAByte = 16;       // Of growth.
+constexpr uint64_t kDebtOfALoss = 1'500'000;      // A thousand packets.
+constexpr uint64_t kMaxDebtBytes = 300 * kDebtOfALoss;
+// A full queue drops several packets, which TCP finds within a timeout. At the working day's 0.01%, chance does so in
+// under one step of a hundred.
+constexpr uint64_t kLossesOfAnOverflow = 5;
 constexpr Duration kOverflowLasts = 300ms;
 
 // ---- Pieces ----

@@ -12,21 +12,27 @@ void StripeWindow::note_outstanding(int64_t change, Instant now) {
   if (2 * outstanding_ >= size_) last_needed_ = now;
 }
 
-// A window that is not used says nothing about the path, and so does not grow.
 void StripeWindow::note_delivered(uint64_t bytes, Instant now) {
-  if (size_ >= kFirstWindowBytes && now - last_needed_ > kOverflowLasts) return;
-  size_ += static_cast<int64_t>(bytes) / kDeliveredForAByte;
-  is_congested_ &= size_ < kFirstWindowBytes / 2;
+  const uint64_t repaid = std::min(bytes, debt_bytes_);
+  debt_bytes_ -= repaid;
+  // A window that is not used says nothing about the path.
+  if (is_open_ && now - last_needed_ > kOverflowLasts) return;
+  size_ += static_cast<int64_t>((bytes - repaid) / kDeliveredForAByte);
+  is_open_ |= size_ >= 2 * kLeastSharedBytes;
 }
 
 void StripeWindow::note_lost(uint64_t packets, Instant now) {
   if (packets == 0) return;
-  if (now >= overflow_ends_) {
-    overflow_ends_ = now + kOverflowLasts;
-    least_in_overflow_ = std::max(std::min(size_, size_ / 3 * 2) - 4 * kPriceOfALoss, -kMaxDebtBytes);
+  debt_bytes_ = std::min(debt_bytes_ + packets * kDebtOfALoss, kMaxDebtBytes);
+  if (now >= losses_end_) {
+    losses_end_ = now + kOverflowLasts;
+    losses_ = 0;
   }
-  size_ = std::max(size_ - static_cast<int64_t>(packets) * kPriceOfALoss, least_in_overflow_);
-  is_congested_ |= size_ == -kMaxDebtBytes;
+  const bool is_new_overflow = losses_ < kLossesOfAnOverflow && losses_ + packets >= kLossesOfAnOverflow;
+  losses_ += packets;
+  if (!is_new_overflow) return;
+  size_ = size_ / 3 * 2;
+  is_open_ &= size_ >= kLeastSharedBytes;
 }
 
 }  // namespace driftwell
