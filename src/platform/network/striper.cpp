@@ -165,7 +165,9 @@ size_t Striper::send(Frame opening, Outbox& outbox, size_t most_bytes, Instant n
       }
     }
     // It must not idle, though, while the stripes of other links take up the window.
-    if (!shared_.has_room(Lane::store)) deal(link(), link().quota(false, now), Lane::background, outbox, room, now);
+    const size_t quota = link().quota(false, now);
+    const bool is_crowded_out = !shared_.has_room(Lane::store) && std::cmp_less(in_shared_, quota);
+    if (is_crowded_out) deal(link(), quota, Lane::background, outbox, room, now);
   }
 
   size_t bytes = 0;

@@ -167,6 +167,24 @@ TEST_F(StriperTest, AStripeThatHasLostAPacketGetsNoMorePieces) {
   EXPECT_LT(stripes_.front().total, 50'000U);
 }
 
+TEST_F(StriperTest, StripesKeepToTheirServersWindowAndTheLinkDoesWithoutIt) {
+  open_stripes(8);
+  const auto on_stripes = [&] {
+    uint64_t bytes = 0;
+    for (const Wire& stripe : stripes_) bytes += stripe.total;
+    return bytes;
+  };
+  shared_.note_outstanding(stripes::kFirstSharedBytes, now_);
+  push(Lane::step, 300'000);
+  push(Lane::store, 300'000);
+  EXPECT_LT(round_trips_until_all_has_come(), 10);
+  EXPECT_EQ(on_stripes(), 0U);
+  shared_.note_outstanding(-stripes::kFirstSharedBytes, now_);
+  push(Lane::store, 300'000);
+  round_trips_until_all_has_come();
+  EXPECT_GT(on_stripes(), 300'000U);
+}
+
 TEST_F(StriperTest, KeepsOnlySoMuchForAPeerThatSendsNoReceipts) {
   open_stripes(4);
   push(Lane::store, 3 * stripes::kMaxUnconfirmedBytes);
