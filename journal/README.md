@@ -156,6 +156,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
+- [Shapes, bars and orbits](shapes-bars-and-orbits.md): the iterated tensor and the pattern speed as plain reductions, and the evolving potential.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.
@@ -237,8 +238,8 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A server that wakes from a pause can answer from a deleted run (open)](bug-woken-server-answers-from-a-deleted-run.md)
 - [A group that has merged can come back, and the pair's ID can flip (open)](bug-merged-groups-come-back.md)
+- [A server that wakes from a pause can answer from a deleted run (open)](bug-woken-server-answers-from-a-deleted-run.md)
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)

@@ -136,6 +136,10 @@ class StepReader {
   // From here on, only these slices of this version are read. Throws VersionChanged if it is not the map's.
   void restrict_to(const pb::Version& version, const pb::Share& slices);
 
+  // The greatest share of a potential that the models of the mass have left out so far. Empty if none was used.
+  std::optional<double> missing_well() const { return missing_well_; }
+  void note_missing_well(double share) { missing_well_ = std::max(missing_well_.value_or(0), share); }
+
   // About how much of its CPU a scan of the selection would take from each server that it reaches.
   double estimate_seconds(const pb::Selection& selection);
   // Runs `work`, which turns about this many particles or pixels into an answer, within the queries' share.
@@ -144,6 +148,8 @@ class StepReader {
   Sums bin(const pb::Selection& selection, const pb::Binning& binning);
   // Several reductions at the same time. Each binning goes with the selection at its index.
   std::vector<Sums> bin_each(std::span<const pb::Selection> selections, std::span<const pb::Binning> binnings);
+  // That 400 is not thrown by the methods for several selections. Call this if they have found nothing.
+  void check_galaxy_exists(const pb::Selection& selection);
   std::array<uint64_t, kTypes> count_types(const pb::Selection& selection = {});
   // query/holder/census.h says what the sums are.
   Sums take_census(const pb::Selection& selection, const pb::Census& census);
@@ -171,7 +177,6 @@ class StepReader {
   static pb::QueryTask field_task(Particles targets, pb::FieldAt::Method method);
   void complete(pb::QueryTask& task);
   std::vector<pb::Part> touched_by(const pb::Selection& selection);
-  void check_galaxy_exists(const pb::Selection& selection);
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
   Sums add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const;
   ScanRequest request_for(pb::QueryTask task, std::vector<pb::Part> parts) const;
@@ -197,6 +202,7 @@ class StepReader {
   Physics physics_;
   StepMapPtr map_;  // Null until it is needed.
   std::optional<std::vector<pb::Part>> only_;
+  std::optional<double> missing_well_;
 };
 
 Particles sorted_by_id(const Particles& particles);
