@@ -103,7 +103,8 @@ void Bundle::judge_path() {
   const uint64_t delivered = striper_.window().acknowledged();
   const uint64_t lost = striper_.delivery().retransmissions;
   allowance_.observe(delivered + received_bytes_, striper_.setbacks());
-  if (demand() > 0) {
+  // A path that is bad or dead says nothing about the others.
+  if (demand() > 0 && clock_.now() - striper_.last_acknowledgement() < kOverflowLasts) {
     shared_.note_delivered(delivered - delivered_bytes_, clock_.now());
     shared_.note_lost(static_cast<uint32_t>(lost - lost_packets_), clock_.now());
   }

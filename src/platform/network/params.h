@@ -21,7 +21,7 @@ constexpr size_t kMaxOfALink = 16;
 constexpr size_t kMaxOfAServer = 256;
 // A link's need follows its bursts of so many seconds.
 constexpr size_t kSecondsOfBursts = 32;
-// A link may have so many before it knows its path. Each loss or stall takes one away, and it earns one with so many
+// A link may have so many before it knows its path. Each setback takes one away, and it earns one with so many
 // bytes, sent or received. So a peer with a bad path does not close the window of all stripes.
 constexpr size_t kFirstOfALink = 8;
 constexpr size_t kBytesToEarnOne = 3 << 20;

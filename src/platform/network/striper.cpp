@@ -122,19 +122,16 @@ void Striper::look_at(Track& track, Instant now) {
   const Duration round_trip = track.delivery.present_round_trip;
   const bool is_late = !track.pieces.empty() && track.pieces.back().end > track.acknowledged &&
                        now - track.waiting_since > round_trip + std::max(round_trip / 2, kLateAcknowledgement);
-  if ((retransmitted > 0 || (is_late && track.state == State::sound)) && now >= track.next_setback) {
+  if (retransmitted > 0 && now >= next_setback_) {
     ++setbacks_;
-    track.next_setback = track.state == State::sound && !is_link ? Instant::max() : now + round_trip;
+    next_setback_ = now + round_trip;
   }
   if (track.state == State::sound && (is_late || retransmitted > 0)) {
     track.state = State::stalled;
     evacuate(track);
   }
   if (retransmitted > 0 && !is_link) track.state = State::spared;
-  if (track.state == State::stalled && track.outstanding() == 0) {
-    track.state = State::sound;
-    track.next_setback = {};
-  }
+  if (track.state == State::stalled && track.outstanding() == 0) track.state = State::sound;
 }
 
 void Striper::evacuate(Track& track) {

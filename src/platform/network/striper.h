@@ -54,7 +54,7 @@ class Striper {
   // When the oldest piece on it that has no receipt was sent.
   std::optional<Instant> unconfirmed_since(const Carrier& stripe) const;
 
-  // How often a connection has stalled or lost packets. Each counts at most once in a round trip.
+  // In how many round trips any of the connections has lost packets.
   uint64_t setbacks() const { return setbacks_; }
 
   const SendWindow& window() const { return window_; }
@@ -85,7 +85,6 @@ class Striper {
     TcpDelivery delivery;
     uint64_t acknowledged = 0;
     uint64_t written_off = 0;  // The window does not wait for these bytes, since their pieces have gone another way.
-    Instant next_setback{};
     Instant next_look{};
     Instant waiting_since{};  // For the next acknowledgement.
     Instant last_write{};
@@ -127,6 +126,7 @@ class Striper {
   uint64_t written_by_removed_ = 0;
   uint32_t retransmissions_ = 0;
   uint64_t setbacks_ = 0;
+  Instant next_setback_{};
   Instant last_acknowledgement_{};
 };
 
