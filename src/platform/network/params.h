@@ -35,9 +35,8 @@ constexpr size_t kMaxDialsATick = 4;
 constexpr int64_t kFirstSharedBytes = 1 << 20;
 constexpr int64_t kLeastSharedBytes = 256 << 10;  // Twenty links send as much by themselves.
 constexpr uint64_t kDeliveredForAByte = 16;       // Of growth.
-// Losses are remembered for about so many delivered bytes, and these many in them are one packet in a thousand.
-constexpr double kBytesOfMemory = 15e6;
-constexpr double kLossesThatEndGrowth = 10;
+constexpr uint64_t kDebtOfALoss = 1'500'000;      // A thousand packets.
+constexpr uint64_t kMaxDebtBytes = 300 * kDebtOfALoss;
 // A full queue drops several packets, which TCP finds within a timeout. At the working day's 0.01%, chance does so in
 // under one step of a hundred.
 constexpr uint64_t kLossesOfAnOverflow = 5;

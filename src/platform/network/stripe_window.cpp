@@ -1,6 +1,6 @@
 #include "platform/network/stripe_window.h"
 
-#include <cmath>
+#include <algorithm>
 
 namespace driftwell {
 
@@ -13,17 +13,17 @@ void StripeWindow::note_outstanding(int64_t change, Instant now) {
 }
 
 void StripeWindow::note_delivered(uint64_t bytes, Instant now) {
-  recent_losses_ *= std::exp(-static_cast<double>(bytes) / kBytesOfMemory);
-  if (recent_losses_ >= kLossesThatEndGrowth) return;
+  const uint64_t repaid = std::min(bytes, debt_bytes_);
+  debt_bytes_ -= repaid;
   // A window that is not used says nothing about the path.
   if (is_open_ && now - last_needed_ > kOverflowLasts) return;
-  size_ += static_cast<int64_t>(bytes / kDeliveredForAByte);
+  size_ += static_cast<int64_t>((bytes - repaid) / kDeliveredForAByte);
   is_open_ |= size_ >= 2 * kLeastSharedBytes;
 }
 
 void StripeWindow::note_lost(uint64_t packets, Instant now) {
   if (packets == 0) return;
-  recent_losses_ += static_cast<double>(packets);
+  debt_bytes_ = std::min(debt_bytes_ + packets * kDebtOfALoss, kMaxDebtBytes);
   if (now >= losses_end_) {
     losses_end_ = now + kOverflowLasts;
     losses_ = 0;

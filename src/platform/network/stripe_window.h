@@ -28,8 +28,8 @@ class StripeWindow {
   int64_t outstanding_ = 0;
   bool is_open_ = true;
   Instant last_needed_{};
-  double recent_losses_ = 0;
-  Instant losses_end_{};  // Those until then count as one overflow.
+  uint64_t debt_bytes_ = 0;  // To be delivered before it grows again.
+  Instant losses_end_{};     // Those until then count as one overflow.
   uint64_t losses_ = 0;
 };
 
