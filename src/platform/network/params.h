@@ -36,7 +36,10 @@ constexpr int64_t kFirstSharedBytes = 1 << 20;
 constexpr int64_t kLeastSharedBytes = 256 << 10;  // Twenty links send as much by themselves.
 constexpr uint64_t kDeliveredForAByte = 16;       // Of growth.
 constexpr uint64_t kDebtOfALoss = 1'500'000;      // A thousand packets.
-constexpr uint64_t kMaxDebtBytes = 300 * kDebtOfALoss;
+// The start of a run and a large move overflow queues once, and must not hold the window down for a hundred steps. So
+// the limit of the debt begins low, and doubles whenever growth soon leads to another overflow.
+constexpr uint64_t kFirstDebtLimit = 8 * kDebtOfALoss;
+constexpr uint64_t kMaxDebtLimit = 400 * kDebtOfALoss;
 // A full queue drops several packets, which TCP finds within a timeout. At the working day's 0.01%, chance does so in
 // under one step of a hundred.
 constexpr uint64_t kLossesOfAnOverflow = 5;

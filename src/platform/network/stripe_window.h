@@ -29,7 +29,9 @@ class StripeWindow {
   bool is_open_ = true;
   Instant last_needed_{};
   uint64_t debt_bytes_ = 0;  // To be delivered before it grows again.
-  Instant losses_end_{};     // Those until then count as one overflow.
+  uint64_t debt_limit_ = stripes::kFirstDebtLimit;
+  bool has_grown_ = false;  // Since the last overflow.
+  Instant losses_end_{};    // Those until then count as one overflow.
   uint64_t losses_ = 0;
 };
 

@@ -58,6 +58,13 @@ TEST_F(StripeWindowTest, ClosesOnACongestedUplinkAndOpensWhenThatIsOver) {
   EXPECT_GE(step(3'000'000, 10'000'000, 1e-4), 3'000'000);
 }
 
+TEST_F(StripeWindowTest, IsWideAgainSoonAfterASingleSpellOfOverflows) {
+  for (int i = 0; i < 10; ++i) step(3'000'000, 10'000'000, 1e-4);
+  for (int i = 0; i < 8; ++i) step(3'000'000, 10'000'000, 0.1);
+  for (int i = 0; i < 10; ++i) step(3'000'000, 10'000'000, 1e-4);
+  EXPECT_GE(step(3'000'000, 10'000'000, 1e-4), 3'000'000);
+}
+
 TEST_F(StripeWindowTest, DoesNotGrowUnusedAndKeepsRoomForTheStep) {
   for (int i = 0; i < 100; ++i) step(100'000, 10'000'000, 0);
   window_.note_outstanding(stripes::kFirstSharedBytes - 1, now_);
