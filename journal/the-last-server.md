@@ -62,6 +62,9 @@ With only those outlines, its peers could do 52 to 100% of their walks, and most
 With outlines from 8 kB on, a server sent 3.6% more bytes of cells, and 52 messages in place of 40. We then raised that size to 30 kB.
 With large packets the mean wait for cells is only 0.07 s, and it fell to 0.06 and 0.04 s. On an ordinary network it was 0.26 s before links had stripes. **We did not time outlines by themselves there.**
 
+Outlines at once showed a fault of the new walk of physics version 12, through a wrong digest in the simulator. That walk chooses a pair kernel by a leaf's heaviest particle, and a leaf that came first as a stub never got that mass.
+Follow-ups had filled too few such leaves for any test to see it.
+
 ## What did not pay
 
 | Idea | Evidence | Gain |

@@ -23,18 +23,32 @@ class SlowSender : public fmm::Pass {
   }
 };
 
+Decomposition even_shares(const Particles& particles, size_t servers) {
+  std::vector<Key> keys;
+  for (size_t i = 0; i < particles.size(); i += 100) keys.push_back(key_of(particles.get(i).position, particles.id[i]));
+  std::ranges::sort(keys);
+  std::vector<Key> starts{Key{}};
+  for (size_t i = 1; i < servers; ++i) starts.push_back(keys[i * keys.size() / servers]);
+  std::vector<ServerId> owners(servers);
+  std::iota(owners.begin(), owners.end(), 1);
+  return {Cuts(starts), owners};
+}
+
+// Many leaves then come as stubs first, and the kernels of large runs must see all of a leaf that is filled later.
+TEST(Outlines, ChangeNoBitOfALargeRun) {
+  const Particles particles = World(4).halo(200'000, 1, 300).halo(50'000, 0.05, 30, 200).particles;
+  SimulatedPass pass(plain_physics(), particles, even_shares(particles, 8));
+  pass.run({.timed = false});
+  EXPECT_TRUE(same_bits(pass.forces(), compute_forces(plain_physics(), particles)));
+}
+
 TEST(Outlines, LetMostOfAWalkGoOnWhileOnePeersLongReplyIsOnItsWay) {
   constexpr size_t kServers = 4;
   const Physics physics = plain_physics();
   const fmm::Rules rules(physics);
   const Particles particles = World(3).halo(600'000, 1, 100, -2000).halo(600'000, 1, 100, 2000).particles;
-  std::vector<Key> keys;
-  for (size_t i = 0; i < particles.size(); i += 100) keys.push_back(key_of(particles.get(i).position, particles.id[i]));
-  std::ranges::sort(keys);
-  std::vector<Key> starts{Key{}};
-  for (size_t i = 1; i < kServers; ++i) starts.push_back(keys[i * keys.size() / kServers]);
   fmm::Workspace workspace;
-  SimulatedPass pass(physics, particles, {Cuts(starts), {1, 2, 3, 4}});
+  SimulatedPass pass(physics, particles, even_shares(particles, kServers));
   const auto cost_of_peers = [&] {
     double cost = 0;
     for (size_t i = 1; i < kServers; ++i) cost += pass.servers()[i].pass->cost_so_far();
