@@ -37,6 +37,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Weak fields in large runs](weak-fields-in-large-runs.md): why one server took 2 s a step with 1.2 billion particles, and no longer needs to.
 - [Longer time steps](longer-time-steps.md): twice the advised step keeps the profiles but not the energy, so the advice stays.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
+- [Cosmological boxes](cosmological-boxes.md): a far field that subtracts the background, a sample that checks every step, and steps that are planned and then recorded.
 - [Fewer bytes in a step](fewer-bytes-in-a-step.md): where a pooled server's CPU and bytes go outside the walk, coarser kicks, a lossless code for cells, and what is left.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
@@ -83,6 +84,9 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walked the slices of a late owner, which gained nothing and was deleted.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
+- [Where the time goes on hundreds of machines](where-the-time-goes.md): each phase's long tail, and why the last servers are last.
+- [Downloads give way to a late step](downloads-and-late-steps.md)
+- [The last server](the-last-server.md): queries give way on a late server, replies of cells begin with an outline, and why a better balancer gains little.
 - [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
