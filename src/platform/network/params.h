@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdlib>
 
 #include "env/runtime.h"
 
@@ -10,6 +11,7 @@ namespace driftwell::stripes {
 
 using namespace std::chrono_literals;
 
+inline size_t trial(const char* name, size_t usual) { const char* v = std::getenv(name); return v ? std::atol(v) : usual; }
 // ---- How many ----
 
 // What TCP sends in its first round trip, and again after a pause (RFC 6928).
@@ -17,8 +19,8 @@ constexpr size_t kFirstWindowSegments = 10;
 // Over a shorter round trip, ten more rounds take less time than a thread waits for a busy core.
 constexpr Duration kMinRoundTrip = 2ms;
 // These carry 700 kB in two round trips.
-constexpr size_t kMaxOfALink = 16;
-constexpr size_t kMaxOfAServer = 256;
+inline const size_t kMaxOfALink = trial("NL", 16);
+inline const size_t kMaxOfAServer = trial("NS", 256);
 // A link's need follows its bursts of so many seconds.
 constexpr size_t kSecondsOfBursts = 32;
 // Once the first stripes are open, new ones come only at these rates. So a congested path, on which each is soon
