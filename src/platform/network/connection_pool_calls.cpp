@@ -300,6 +300,8 @@ void ConnectionPool::tend_stripes() {
     open += link->bundle->stripes();
   }
   counters_.open_stripes = open;
+  static int ticks = 0;
+  if (++ticks % 20 == 0) spdlog::info("STRIPES {} {} {}", open, stripe_window_.size_ / 1000, stripe_window_.debt_bytes_ / 1000000);
   const std::vector<size_t> grants = share_stripes(demands, stripe_window_.is_open() ? config_.max_stripes : 0);
   for (size_t i = 0; i < bundles.size(); ++i) bundles[i]->set_grant(grants[i]);
 

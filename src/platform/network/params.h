@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdlib>
 
 #include "env/runtime.h"
 
@@ -10,6 +11,7 @@ namespace driftwell::stripes {
 
 using namespace std::chrono_literals;
 
+inline size_t trial(const char* name, size_t usual) { const char* v = std::getenv(name); return v ? std::atol(v) : usual; }
 // ---- How many ----
 
 // What TCP sends in its first round trip, and again after a pause (RFC 6928).
@@ -17,14 +19,14 @@ constexpr size_t kFirstWindowSegments = 10;
 // Over a shorter round trip, ten more rounds take less time than a thread waits for a busy core.
 constexpr Duration kMinRoundTrip = 2ms;
 // These carry 700 kB in two round trips.
-constexpr size_t kMaxOfALink = 16;
-constexpr size_t kMaxOfAServer = 256;
+inline const size_t kMaxOfALink = trial("NL", 16);
+inline const size_t kMaxOfAServer = trial("NS", 256);
 // A link's need follows its bursts of so many seconds.
 constexpr size_t kSecondsOfBursts = 32;
 // A link may have so many before it knows its path. Each setback takes one away, and it earns one with so many
 // bytes, sent or received. So a peer with a bad path does not close the window of all stripes.
 constexpr size_t kFirstOfALink = 8;
-constexpr size_t kBytesToEarnOne = 3 << 20;
+inline const size_t kBytesToEarnOne = trial("E", 3 << 20);
 // Once the first stripes are open, new ones come only at these rates. The handshakes then take at most 2% of a core.
 constexpr double kDialsOfALinkPerSecond = 1;
 constexpr double kDialsOfAServerPerSecond = 8;
@@ -34,12 +36,12 @@ constexpr size_t kMaxDialsATick = 4;
 
 constexpr int64_t kFirstSharedBytes = 1 << 20;
 constexpr int64_t kLeastSharedBytes = 256 << 10;  // Twenty links send as much by themselves.
-constexpr uint64_t kDeliveredForAByte = 16;       // Of growth.
-constexpr uint64_t kDebtOfALoss = 1'500'000;      // A thousand packets.
-constexpr uint64_t kMaxDebtBytes = 300 * kDebtOfALoss;
+inline const uint64_t kDeliveredForAByte = trial("G", 16);       // Of growth.
+inline const uint64_t kDebtOfALoss = trial("D", 1'500'000);      // A thousand packets.
+inline const uint64_t kMaxDebtBytes = 300 * kDebtOfALoss;
 // A full queue drops several packets, which TCP finds within a timeout. At the working day's 0.01%, chance does so in
 // under one step of a hundred.
-constexpr uint64_t kLossesOfAnOverflow = 5;
+inline const uint64_t kLossesOfAnOverflow = trial("L", 5);
 constexpr Duration kOverflowLasts = 300ms;
 
 // ---- Pieces ----

@@ -23,7 +23,7 @@ class StripeWindow {
   // The last quarter is kept for what a step or a person is waiting for.
   bool has_room(Lane lane) const { return outstanding_ < (lane <= Lane::query ? size_ : size_ / 4 * 3); }
 
- private:
+ public:
   int64_t size_ = stripes::kFirstSharedBytes;
   int64_t outstanding_ = 0;
   bool is_open_ = true;
