@@ -12,3 +12,67 @@ Linux restarts a paused connection at ten packets, and Reno stops doubling its w
 | Ask for BBR | Most kernels have not loaded it, and then a server without root may not ask |
 | UDP with our own congestion control, or QUIC | Not tried. It would save one more round trip, but labs have opened only a TCP port, so TCP would have to stay beside it |
 | **Further TCP connections to the same port** | Built. [The guide](../docs/internals/network.md#stripes) describes it |
+
+## What they gain
+
+These are single runs on a quiet 32-core AMD EPYC virtual machine, whose own speed varied by a tenth. The healthy pool is that of [the earlier entry](an-ordinary-network.md#where-a-steps-3-s-go), with `--trace`.
+49f3b585 and 42166ea6 are trial builds, in which the environment sets the constants. The second has the shared window and the smaller cells of physics version 12.
+
+| 16 healthy servers | Bare step | Steps an hour | Longest gap | In transit, along the chain |
+|---|---|---|---|---|
+| 49f3b585, no stripes | 0.70 s | 2,880 | 2.7 s | 0.70 s |
+| 49f3b585, up to 8 for a link | 0.71 s | 4,320 | 1.1 s | 0.16 s |
+| 49f3b585, up to 16 | 0.68 s | 3,960 | 1.2 s | 0.15 s |
+| 49f3b585, up to 32, and 600 for a server | 0.68 s | 4,200 | 1.3 s | 0.18 s |
+| 49f3b585, large packets and BBR | 0.71 s | 4,440 | 1.1 s | 0.06 s |
+| 42166ea6, up to 16 | 0.70 s | 4,440 | 1.6 s | 0.14 s |
+| 42166ea6, with a shared window that never shrinks | 0.64 s | 4,560 | 1.5 s | 0.13 s |
+| 42166ea6, up to 10 | 0.76 s | 3,840 | 1.7 s | 0.17 s |
+| 42166ea6, large packets and BBR | 0.78 s | 4,200 | 1.2 s | 0.07 s |
+
+The steps an hour are too noisy to tell the limits apart. The chain is steadier: the ordinary network now costs a step of 0.8 s about 0.08 s, where it cost 0.64 s. **That is 0.9 of the steps with large packets, and the target was 0.95.**
+
+On the day of 24 servers (seed 80101, 100 s), the chain spent 0.17 s of a step of 2.56 s in transit. Cells took 0.08 s in place of 0.45 s, and a slice to take over 0.03 s in place of 0.24 s. The longest transit took 0.3 s. The rest of that step is computing and faults.
+
+`bench/bursts.py` plays the transport alone. Eight servers each send 400 kB to every other one once a second, and half a second later 2 MB and a probe to two of them. Another user uploads from the first lab.
+
+| Milliseconds, at 1 Gbit/s (42166ea6) | No stripes | Stripes | At a loss of 0.03%: none | Stripes | At 0.1%: none | Stripes |
+|---|---|---|---|---|---|---|
+| Cells, median | 157 | 50 | 238 | 50 | 343 | 167 |
+| A step's slowest cells | 469 | 85 | 572 | 98 | 773 | 789 |
+| Records, median | 430 | 87 | 540 | 88 | 926 | 949 |
+| A probe behind a record, median | 165 | 17 | 135 | 16 | 116 | 109 |
+| CPU of a server's step | 37 | 41 | 42 | 51 | 48 | 65 |
+
+The gain lasts. In 2,000 steps of four servers, a step's slowest cells took 57, 55 and 54 ms in the three thirds.
+With BBR, or within a lab, no stripe is opened, and a link sends the same bytes as before.
+
+## Congested uplinks
+
+The first version (31c93cfe) closed a stripe at its first loss and opened one a second for each link. We had guessed that this would leave a congested path with hardly any, and be fair. It did leave only eight, and was still far worse than no stripes.
+Each new connection begins with a slow start that overflows the queue, and a stripe that waited for a timeout held the link's whole send window.
+
+    bench/bursts.py --steps 70 --warm-up-steps 30 --rival --lab-mbit-s 100 --cells-kb 300 --record-kb 1000
+
+| Design, on a busy machine | The other user, Mbit/s | Dropped by queues | A step's slowest cells | The same at 300 Mbit/s, with the default sizes |
+|---|---|---|---|---|
+| No stripes | 28 | 0.23% | 0.62 s | 41, 0.17%, 0.54 s |
+| The first version | 8 | 7.0% | 2.12 s | |
+| Each link earns its stripes, and the send window does not wait for a stalled one | 14 | 2.0% | 1.01 s | 26, 3.0%, 0.68 s |
+| A shared window that pays a price for each loss, up to a limit for one overflow | 19 | 0.74% | 0.77 s | 25, 0.64%, 0.46 s |
+| A shared window that grows only once all losses are paid for | 29 | 0.32% | 0.58 s | 42, 0.24%, 0.54 s |
+| The same with a fading memory of losses (aafd8cbd) | 27 | 0.49% | 0.66 s | 37, 0.45%, 0.46 s |
+| **The same with a limit on the debt that doubles at each relapse** | 26 | 0.43% | 0.63 s | 37, 0.29%, 0.53 s |
+
+The drops include those of the first steps, in which the window is still open. At 500 Mbit/s the last design gave the other user 45 Mbit/s in place of 43, and the slowest cells took 0.16 s in place of 0.48 s. At 1 Gbit/s, 42166ea6 gave it 45 in place of 54.
+
+The plain debt was the fairest, but the start of a run overflows the queues once. Half of the healthy pool's servers then kept a window of 0.3 to 0.7 MB for 60 steps, and on the day cells took 0.16 s of the chain in place of 0.05 s.
+Counting stalls against a path was also wrong. One late acknowledgement on all stripes at once took all of them from a link.
+
+## What stands in the way
+
+- **The second round trip.** Sixteen first windows hold 230 kB, and the replies that a step waits for have 0.4 to 2 MB. That costs one or two round trips of 30 ms. Twice the stripes gained nothing, and made queues drop 0.39% of the packets in place of 0.06%.
+- **The uplink.** Two servers of a lab send 13 MB a step, most of it at one moment, which takes 0.1 s at 1 Gbit/s. The network of large packets has no such limit, so only fewer bytes, or bytes that leave earlier, can close the last tenth.
+- **Paths that lose 0.1% by chance** get few stripes, since that cannot be told from congestion.
+- **Large cutouts** still reach a client over one connection with Reno. A server does not ask for BBR, since few kernels would allow it. An owner who makes it the machine's default [gains a third there](queries-that-starved.md), and needs no stripes.
+- No pool of more than 24 servers has used stripes. With 128 peers, the 256 of a server give its 24 busiest links seven or eight each.
