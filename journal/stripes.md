@@ -44,7 +44,7 @@ On the day of 24 servers (seed 80101, 100 s), the chain spent 0.17 s of a step o
 | A probe behind a record, median | 165 | 17 | 135 | 16 | 116 | 109 |
 | CPU of a server's step | 37 | 41 | 42 | 51 | 48 | 65 |
 
-The gain lasts. In 2,000 steps of four servers, a step's slowest cells took 57, 55 and 54 ms in the three thirds.
+The gain lasts. In 2,000 steps of four servers (935e884e), a step's slowest cells took 57, 55 and 54 ms in the three thirds.
 With BBR, or within a lab, no stripe is opened, and a link sends the same bytes as before.
 
 ## Congested uplinks
@@ -72,7 +72,7 @@ Counting stalls against a path was also wrong. One late acknowledgement on all s
 ## What stands in the way
 
 - **The second round trip.** Sixteen first windows hold 230 kB, and the replies that a step waits for have 0.4 to 2 MB. That costs one or two round trips of 30 ms. Twice the stripes gained nothing, and made queues drop 0.39% of the packets in place of 0.06%.
-- **The uplink.** Two servers of a lab send 13 MB a step, most of it at one moment, which takes 0.1 s at 1 Gbit/s. The network of large packets has no such limit, so only fewer bytes, or bytes that leave earlier, can close the last tenth.
+- **The uplink.** Two servers of a lab send 13 MB a step, most of it at one moment, which takes 0.1 s at 1 Gbit/s. The network of large packets has no such limit. With it, the median reply among 16 servers of `bursts.py` took 43 ms in place of 29 ms, even with BBR.
 - **Paths that lose 0.1% by chance** get few stripes, since that cannot be told from congestion.
-- **Large cutouts** still reach a client over one connection with Reno. A server does not ask for BBR, since few kernels would allow it. An owner who makes it the machine's default [gains a third there](queries-that-starved.md), and needs no stripes.
+- **Large cutouts** still reach a client over one connection with Reno. A server does not ask for BBR, since few kernels would allow it. An owner who makes it the machine's default [cuts their time by two fifths](queries-that-starved.md), and needs no stripes.
 - No pool of more than 24 servers has used stripes. With 128 peers, the 256 of a server give its 24 busiest links seven or eight each.
