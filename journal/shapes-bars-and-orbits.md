@@ -16,7 +16,8 @@ A shell settles when a round changes it by under 3e-4, or by less than two of it
 
 ## Pattern speeds
 
-The method is that of Dehnen, Semczuk and Schönrich (2023), as we recall it. A `Binning` has only products of two quantities, so the window and 1 / R are applied afterwards, to 512 rings. Those were 256 even ones at first, and a tester (a model) got a speed 38% too low with a window of a thousand bar lengths. They are now logarithmic.
+The method is that of Dehnen, Semczuk and Schönrich (2023), as we recall it. A `Binning` has only products of two quantities, so the window and 1 / R are applied afterwards, to 4,096 rings. Those were 256 even ones at first, and a tester (a model) got a speed 38% too low with a window of a thousand bar lengths. They are now logarithmic.
+We first took 512 of those, but the outer ones were then so wide that particles which changed their ring made the angle jump. Over six intervals of one bar, the worst miss of the speed was 2.7% with 512 rings, 1.8% with the 256 even ones, and 1.2% with 4,096, as with no rings at all.
 Their program also finds the bar's extent. We ask for it, since a window that moves from step to step would turn the angle by itself.
 
 These compare the speed with the change of the angle, over 25 intervals of 2 Myr in a disc that has formed a bar. The figures are the error of the whole turn, and the worst of one interval.
