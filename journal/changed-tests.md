@@ -693,3 +693,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
 - The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bugs/merged-groups-came-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **Awaiting review.**
 - `test_shares_stay_bounded_through_the_densest_moment` now runs on the cores that are kept for tests which watch the clock ("Give the test of shares in a collapse room for its eight servers"). It failed once with 108,281 particles on one server, where the limit is 100,000, while the machine's load was about 200. Shares follow the servers' measured speeds, so on crowded cores the test measured the crowd: beside other work, the largest share of four runs was 44,000 to 84,000 before that day's changes, and 56,000 to 70,000 after them. The failed run's log was not kept, so this cause is inferred. The limit, the scene and the seed are the same. Awaiting review.
+- The reference of `test_stripped_satellites_against_direct_unbinding` now repeats its unbinding until the frame no longer changes, where it stopped after two passes ("Let the reference for stripped satellites settle"). A leaner walk changed the bits of the scenes, and `bound` then lay 22% and 20% above the reference for two barely bound remnants. Programs from before and after that walk and the unbinding by subtraction give the same masses for those scenes. The reference had not settled: further passes take it from 119 to 134 particles and from 365 to 404, where `bound` has 136 and 400, and the masses then differ by 3% and 4%. The reference still takes nothing from the product, and the seeds and limits are the same. Such remnants do depend on their frame: one that is weighted by mass gives 20% less than `bound` for the first, and 9% more for the second. Awaiting review.
