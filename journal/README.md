@@ -99,6 +99,8 @@ Entries from the first release use some words that have since changed. [Plain na
 ## The protocol
 
 - [One recovery path](commit-protocol.md): every failure is met by a roll call, and the plan is never stored.
+- [Takes](takes.md): a lost or leaving server is dropped inside the epoch, what that gains, and what is left to do.
+- [A few never return](a-few-never-return.md): a cold start without a twentieth of the members, and what it assumes.
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
 - [Six layers in `src/cluster`](layers-of-the-cluster.md): the build enforces their order, and the leader only joins its parts.

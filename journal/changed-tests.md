@@ -682,7 +682,12 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
 - Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. **As strict.**
 - A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
+- The drill's `a hang as an epoch opens` and `a disk lost in a prepare round` opened their epoch by restarting a bystander, which is now [mended inside the epoch](takes.md), so they could not be staged ("Stage the drill's two faults in a prepare round with a disk that fails"). The bystander's disk now fails first, and it restarts once the prepare round has begun. The victims, the faults and the bounds are the same. **As strict.** The old trigger no longer opens an epoch, and the bystander now suffers two faults in place of one.
+- The tests that count false alarms by epochs now count takes for a failure too ("Count takes among false alarms"): `--most-false-epochs` of the simulated day, `epochs_without_a_fault` of the real one, and `test_saturated_uplinks.py`. Otherwise they would have become weaker. **As strict.** A take uses up a fault's excuse as an epoch does. The tests that demand an unchanged epoch beside a replay or a side run would not notice a false take.
+- `two-digests` and `spoiled-tail` write false commits into the log of a server whose power they have cut, as if it alone had logged an append. They relied on that cut ending the epoch ("End the epoch in the situations with a spoiled tail"). It no longer does, and the log then claimed that one leader gave a step two digests in one epoch, which no take does, since it repeats only steps that no append has named. They now also restart the leader. All checks are the same. **Justified,** since the forged log was one that no leader can write. The situations gain a fault and lose no check.
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). **Stricter.** It settles the objection above for these scenes. The diffuse satellites and the swarm still need `sources`.
+- The new situation `takeovers` first demanded that no follower's fault ends the epoch. It now allows one epoch each time that the leader [leaves a finished step to one](takes.md#wrong-guesses), which the gap in `hang_12_s_into_a_large_run` made necessary ("Allow the epoch that adopts a finished step"). **It demands less,** and every other epoch still fails it. **Accepted, with a reservation.** The situation is new, and the released bound on the gap was kept by changing the product. But it takes the leader's word for the excuse, and demands no least number of takes.
+- `overtaken-append` and half of the rounds of `power-cut-after-a-promise` need a new epoch under the same leader, and got it by killing a follower ("Have a follower give up where two situations need an epoch"). That follower's disk now fails instead, and it restarts afterwards. The checks are the same. **As strict.** The planted bugs that these situations catch were not run again by the reviewer.
 - Another model, which wrote none of them, judged the entries from that on the tests' ports onward. It read the diffs since df3b5508, and ran nothing.
 - Four expected failures of `test_tracked_systems.py` became ordinary tests with the same scenes, seeds and limits (f35d9241, a44b7123). The resting galaxy must now also move at under 1 km/s. **Stricter,** but they share their commits with the product's code, against the rule. So do three fixtures that follow a changed interface, two in `systems_test.cpp` and one in `scheduler_test.cpp`, whose limits are the same.
 - The reference of `bench/catalogue_accuracy.py` was changed after it had shown 11 misses among 427 satellites, and that explained ten of them (7b5d02d4). It now repeats its unbinding in the finder's two frames, and takes from the catalogue whose debris a satellite has caught. **Justified, though looser.** The old reference could not count a swallowed satellite, the 5% stay, and the published figure is from fresh seeds. But it now shows only that the finder follows its own definition, and cannot see a capture that is wrong but bound.

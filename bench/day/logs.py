@@ -5,7 +5,8 @@ import re
 import statistics
 
 STEP_ENDED = re.compile(r"debug Step (\d+): busy")
-EPOCH_OPENED = re.compile(r"info Epoch \w+ opens")
+# A take for a failure counts as an epoch, so that no false alarm hides in one.
+EPOCH_OPENED = re.compile(r"info Epoch \w+ (opens|goes on without .*(hears nothing|has dropped out))")
 # A fault may end an epoch for this long after its start. So may its end, when the server comes back.
 FAULT_ACTS_S = 15
 RETURN_ACTS_S = 5

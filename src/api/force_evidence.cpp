@@ -146,7 +146,9 @@ void OwnerLog::add(const Version& version, const Plan& plan) {
 
 std::optional<OwnerLog::Owners> OwnerLog::find(const Version& version) const {
   const std::lock_guard lock(mutex_);
-  for (const Stretch& stretch : stretches_) {
+  // A mended plan comes after the one that it replaces.
+  for (auto next = stretches_.rbegin(); next != stretches_.rend(); ++next) {
+    const Stretch& stretch = *next;
     if (stretch.first.run == version.run && stretch.first.epoch == version.epoch &&
         stretch.first.step <= version.step && version.step <= stretch.last) {
       return stretch.owners;

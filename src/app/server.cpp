@@ -16,6 +16,7 @@
 #include "app/founding.h"
 #include "app/handover_note.h"
 #include "app/server_folder.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/catalog/member_check.h"
 #include "cluster/consensus/told_dates.h"
 #include "gravity/force_pass.h"
@@ -44,9 +45,8 @@ using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
-constexpr Duration kLongestHandoverOfAGuest = 18s;  // Slurm kills a job 30 s after SIGTERM.
-constexpr Duration kLongestElection = 10s;          // A handover outlasts a change of leader, but not an outage.
-constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
+constexpr Duration kLongestElection = 10s;  // A handover outlasts a change of leader, but not an outage.
+constexpr Duration kLeaderless = 5s;        // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
 // A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
 constexpr uint64_t kPacketShareOfMemory = 4;
@@ -369,7 +369,7 @@ class Server {
   void begin_leaving() {
     if (std::exchange(leaving_, true)) return spdlog::info("the handover goes on; SIGINT would end it at once");
     spdlog::info("handing this server's work over");
-    loop_.after(config_.is_guest ? kLongestHandoverOfAGuest : kLongestHandover,
+    loop_.after(config_.is_guest ? Duration(kLongestHandoverOfAGuest) : kLongestHandover,
                 [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
     ask_to_leave();
   }

@@ -10,6 +10,18 @@
 #include "store/wire.h"
 
 namespace driftwell {
+namespace {
+
+// A take would repeat such a step. A prepare round finds out whether these owners' records have arrived, and adopts it.
+bool has_finished_unstored_step(const Leadership& lead, const std::set<ServerId>& servers) {
+  const StepCoordinator* steps = lead.coordinator();
+  const std::optional<Version> stored = lead.replicator().stored_version(lead.epoch()->run);
+  const auto is_theirs = [&](const SlicePlan& slice) { return servers.contains(slice.owner); };
+  return steps && stored && steps->observed() > stored->step &&
+         std::ranges::any_of(steps->latest().plan->slices, is_theirs);
+}
+
+}  // namespace
 
 Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> last_plan,
                const std::optional<pb::Relief>& inherited)
@@ -45,7 +57,6 @@ void Leader::open(Campaign::Outcome won) {
   leader_epoch_->opened = context_.now();
   joins_.announce_backlogs(won.present);
   runs_.open_epoch(std::move(won.present));
-  leader_epoch_->seen = ids_of(participants());
   if (const std::optional<Duration> wait = joins_.await_backlogs()) {
     stage_ = Stage::ending;
     return context_.clock.after(*wait, lifetime_.guard([this] { prepare_next_epoch(); }));
@@ -117,6 +128,21 @@ void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected)
   context_.clock.after({}, lifetime_.guard([this] { prepare_next_epoch(); }));
 }
 
+void Leader::do_without(const std::set<ServerId>& servers, const std::string& why) {
+  if (!in_epoch()) return reopen(why, servers);
+  if (is_running() && has_finished_unstored_step(*this, servers)) {
+    context_.event("finished step left to a new epoch");
+    return reopen(why, servers);
+  }
+  const std::string obstacle = takes_.drop(servers, why);
+  if (obstacle.empty()) {
+    context_.event("failed servers dropped");
+    return leader_epoch_->storage->note_lost_servers();
+  }
+  spdlog::debug("No server is dropped from the epoch, as {}", obstacle);
+  reopen(why, servers);
+}
+
 void Leader::prepare_next_epoch() {
   if (stage_ == Stage::stopped) return;
   DW_CHECK(stage_ == Stage::ending);
@@ -158,6 +184,7 @@ void Leader::resign(Campaign::Outcome lost, bool retires) {
 void Leader::take(uint32_t stint, pb::Report report) {
   if (!is_running()) return;
   if (stint == 0 && report.has_acked()) {
+    if (report.take() != leader_epoch_->take) return;
     for (const pb::DiskReport& disk : report.acked().disks()) {
       disks_.take(disk);
       usage_.take(disk);
@@ -175,7 +202,11 @@ void Leader::take(const pb::Request& request, const net::Responder& responder, n
 }
 
 LogReplicator::Handlers Leader::replicator_handlers() {
-  return {.announce = std::bind_front(&Session::announce, parts_.session.get()),
+  return {.announce =
+              [this](pb::Message message) {
+                message.set_take(leader_epoch_->take);
+                leader_epoch_->session.announce(std::move(message));
+              },
           .fail = std::bind_front(&Session::fail, parts_.session.get()),
           .before_append =
               [this] {
@@ -223,6 +254,7 @@ void Leader::tick(bool was_paused) {
   leader_epoch_->storage->tick(steps_under_way());
   if (was_paused && coordinator()) leader_epoch_->opened = context_.now();  // No run has stalled meanwhile.
   runs_.review();
+  takes_.review_departures();
   joins_.review_votes();
   joins_.welcome();
   dismissals_.dismiss_departed();

@@ -11,6 +11,7 @@
 #include "cluster/driver/fault_review.h"
 #include "cluster/driver/lead_transfer.h"
 #include "cluster/driver/status_reporter.h"
+#include "cluster/driver/takes.h"
 #include "cluster/health/audit_judge.h"
 
 namespace driftwell {
@@ -48,6 +49,7 @@ class Leader final : private Leadership {
   void record_cold_start();
   void committed();
   void reopen(const std::string& why, const std::set<ServerId>& suspected = {}) override;
+  void do_without(const std::set<ServerId>& servers, const std::string& why) override;
   void prepare_next_epoch();
   void resign(Campaign::Outcome lost, bool retires);
   void retire() override { resign({}, true); }
@@ -70,6 +72,7 @@ class Leader final : private Leadership {
   ReadBarriers read_barriers_{context_};
   AuditJudge audits_{context_, metadata_, departures_, audit_handlers()};
   WorkerChoice workers_{context_, metadata_, *this, departures_, disks_, health_, slow_links_};
+  Takes takes_{context_, *this, departures_, workers_, health_, parts_.step_pace};
   LeadTransfer transfer_{context_, metadata_, *this, departures_, health_, parts_.own_speed};
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
   Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};

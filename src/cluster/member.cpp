@@ -228,7 +228,7 @@ void Member::candidate_heard(const pb::Poll::Question& question, bool vouched) {
   if (!roles_.has_trust()) search_.defer_to_candidate(question, vouched);
 }
 
-void Member::follow(ServerId leader, Epoch epoch) {
+void Member::follow(ServerId leader, Epoch epoch, uint32_t term) {
   if (backlog_.source() != leader) backlog_.reset();
   Session::Handlers handlers{[this] { commits_.accepted(); }, [this](const pb::Append& append) { committed(append); },
                              [this](uint32_t stint, pb::Report report) {
@@ -237,7 +237,7 @@ void Member::follow(ServerId leader, Epoch epoch) {
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
   const Session::Parts parts{context_, metadata_, backlog_, store_worker_, domains_, auditor_, own_speed_, step_pace_};
-  roles_.follow(leader, [&] { return std::make_unique<Session>(parts, epoch, leader, std::move(handlers)); });
+  roles_.follow(leader, [&] { return std::make_unique<Session>(parts, epoch, term, leader, std::move(handlers)); });
 }
 
 // ---- What the session and the disk report ----

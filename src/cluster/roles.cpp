@@ -32,6 +32,9 @@ void Roles::become_candidate(const std::optional<pb::Relief>& inherited) {
   Campaign::Options options{.successor = inherited.has_value(), .blocked_reason = parts_.search.blocked_reason()};
   options.may_be_put_off = parts_.search.may_be_put_off() && !trust_.is_given();
   trust_.lend_to(options);
+  // A try disturbs the wait for the operator's word, so one that fails is followed by another whole wait.
+  options.may_lack_a_few = last_few_awaited_until_ && context_.now() >= *last_few_awaited_until_;
+  if (options.may_lack_a_few) last_few_awaited_until_.reset();
   if (inherited) options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
   if (parts_.finder.leader_hint() != context_.self) options.suspected.insert(parts_.finder.leader_hint());
   const auto& last_working = parts_.publisher.draft().plan->parents;
@@ -71,6 +74,8 @@ void Roles::take_defeat(Campaign::Outcome lost) {
   if (session_ && session_->leader() == context_.self) session_->close();
   if (lost.is_put_off) return parts_.search.put_off();
   parts_.search.campaign_lost();
+  if (lost.lacks_only_a_few && !last_few_awaited_until_)
+    last_few_awaited_until_ = context_.now() + election::kWaitForTheLastFew;
   if (lost.leader) {
     if (trust_.is_given_early()) trust_.end(pb::Reply::REFUSED, kNeedsNoWord);
     return parts_.finder.redirected(lost.informant, *lost.leader);
@@ -147,6 +152,7 @@ void Roles::stand_on_trust() {
 
 // A pool that has gone on before it was found to wait for the word has not used it.
 void Roles::committed() {
+  last_few_awaited_until_.reset();
   trust_.is_given_early() ? trust_.end(pb::Reply::REFUSED, kNeedsNoWord) : trust_.end(pb::Reply::DONE, "");
 }
 

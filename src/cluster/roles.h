@@ -76,6 +76,7 @@ class Roles {
 
   MemberRole role_ = MemberRole::follower;
   std::unique_ptr<Session> session_;
+  std::optional<Instant> last_few_awaited_until_;  // After an outage. See rule 8 of consensus/quorum.h.
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<Leader> former_leader_;  // Stopped, but it may still be on the call stack.

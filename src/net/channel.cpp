@@ -27,19 +27,21 @@ Duration Channel::Peer::overdue(Instant now) const {
   return longest;
 }
 
-Channel::Channel(Overlay& overlay, uint64_t number, Handler handler)
-    : overlay_(overlay), clock_(overlay.clock()), number_(number), handler_(std::move(handler)) {}
+Channel::Channel(Overlay& overlay, uint64_t number, Handler handler, uint32_t term)
+    : overlay_(overlay), clock_(overlay.clock()), number_(number), handler_(std::move(handler)), term_(term) {}
 
-pb::Frame Channel::frame(pb::ChannelFrame::Kind kind, uint64_t number) const {
+pb::Frame Channel::frame(pb::ChannelFrame::Kind kind, const Peer& peer, uint64_t number) const {
   pb::Frame frame;
   frame.mutable_channel()->set_kind(kind);
   frame.mutable_channel()->set_channel(number_);
   frame.mutable_channel()->set_number(number);
+  frame.mutable_channel()->set_senders_term(term_);
+  frame.mutable_channel()->set_receivers_term(peer.term);
   return frame;
 }
 
 pb::Frame Channel::frame_with_counts(pb::ChannelFrame::Kind kind, const Peer& peer) const {
-  pb::Frame counts = frame(kind);
+  pb::Frame counts = frame(kind, peer);
   for (const Stream& stream : peer.streams) counts.mutable_channel()->add_received(stream.received);
   return counts;
 }
@@ -54,6 +56,7 @@ Channel::Peer& Channel::await(ServerId server) {
 
 void Channel::send(ServerId to, Lane lane, Message message) {
   DW_CHECK(message.body != nullptr);
+  if (peers_[to].is_forgotten) return;
   Peer& peer = await(to);
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
   const Passage passage = transmit(to, peer, lane, stream.sent(), message);
@@ -76,7 +79,10 @@ Passage Channel::transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, c
 void Channel::receive(const Arrival& arrival) {
   const pb::ChannelFrame& head = arrival.frame.channel();
   DW_CHECK(head.channel() == number_);
-  Peer& peer = peers_[arrival.from];
+  if (head.receivers_term() != term_) return;
+  if (!peers_.contains(arrival.from) || peers_.at(arrival.from).is_forgotten) meet(arrival.from, head.senders_term());
+  Peer& peer = peers_.at(arrival.from);
+  if (peer.is_forgotten || peer.term != head.senders_term()) return;
   if (peer.incarnation == 0) peer.incarnation = arrival.frame.incarnation();
   if (peer.incarnation != arrival.frame.incarnation()) return;  // It has restarted, and has lost its streams.
   peer.established = true;
@@ -89,7 +95,7 @@ void Channel::receive(const Arrival& arrival) {
   } else if (head.kind() == Kind::PING) {
     overlay_.send(arrival.from, Lane::control, frame_with_counts(Kind::ACK, peer));
   } else if (head.kind() == Kind::CHECK && stream.received < head.number()) {
-    pb::Frame request = frame(Kind::RESEND, head.number());
+    pb::Frame request = frame(Kind::RESEND, peer, head.number());
     request.mutable_channel()->set_lane(static_cast<uint32_t>(arrival.lane));
     request.mutable_channel()->set_missing(stream.received);
     request.mutable_channel()->set_check(head.check());
@@ -136,6 +142,16 @@ void Channel::resend(ServerId to, Peer& peer, const pb::ChannelFrame& request) {
   }
 }
 
+void Channel::forget(ServerId server) {
+  Peer& peer = peers_[server];
+  if (!peer.is_forgotten) peer = {.term = peer.term + 1, .is_forgotten = true};
+}
+
+void Channel::meet(ServerId server, uint32_t term) {
+  Peer& peer = peers_[server];
+  if (term > peer.term || (term == peer.term && peer.is_forgotten)) peer = {.term = term};
+}
+
 void Channel::watch(const std::set<ServerId>& peers) {
   for (auto& [server, peer] : peers_) peer.watched &= peers.contains(server);
   for (const ServerId server : peers) {
@@ -177,7 +193,7 @@ void Channel::ping(ServerId server, Peer& peer) {
   for (size_t lane = 0; lane < kLanes; ++lane) {
     Stream& stream = peer.streams[lane];
     if (stream.is_behind()) {
-      pb::Frame check = frame(Kind::CHECK, stream.sent());
+      pb::Frame check = frame(Kind::CHECK, peer, stream.sent());
       check.mutable_channel()->set_check(++stream.checks);
       const Passage passage = overlay_.send(server, static_cast<Lane>(lane), std::move(check));
       for (Sent& sent : stream.unacknowledged) sent.passage.note_check(passage);

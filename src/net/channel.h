@@ -37,7 +37,8 @@ class Channel {
     Duration overdue{};
   };
 
-  Channel(Overlay& overlay, uint64_t number, Handler handler);
+  // A server that has been forgotten can open the channel again with a later `term`.
+  Channel(Overlay& overlay, uint64_t number, Handler handler, uint32_t term = 0);
 
   void send(ServerId to, Lane lane, Message message);
   // Throws DataError, and passes on what the handler throws.
@@ -45,6 +46,10 @@ class Channel {
 
   // These peers are pinged all the time, so that their failure is noticed even if nothing is sent to them.
   void watch(const std::set<ServerId>& peers);
+  // Drops all that is owed to the peer. Nothing passes between the two any more, until the peer has a later term.
+  void forget(ServerId peer);
+  // The peer has opened the channel in this term.
+  void meet(ServerId peer, uint32_t term);
   // How long a message may stay unacknowledged before its receiver is pinged.
   void set_ack_delay(Duration delay) { ack_delay_ = delay; }
   std::vector<Wait> tick();
@@ -80,6 +85,8 @@ class Channel {
     bool is_behind() const { return acknowledged < sent_at_ping; }
   };
   struct Peer {
+    uint32_t term = 0;  // If it is forgotten, the least that it can return with.
+    bool is_forgotten = false;
     uint64_t incarnation = 0;  // 0 until it has been heard.
     bool watched = false;
     bool established = false;
@@ -104,7 +111,7 @@ class Channel {
   };
 
   Peer& await(ServerId server);
-  pb::Frame frame(pb::ChannelFrame::Kind kind, uint64_t number = 0) const;
+  pb::Frame frame(pb::ChannelFrame::Kind kind, const Peer& peer, uint64_t number = 0) const;
   pb::Frame frame_with_counts(pb::ChannelFrame::Kind kind, const Peer& peer) const;
   Passage transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message);
   void ask_transport(ServerId server, Peer& peer) const;
@@ -118,6 +125,7 @@ class Channel {
   const Clock& clock_;
   const uint64_t number_;
   const Handler handler_;
+  const uint32_t term_;
   Duration ack_delay_ = kMaxAckDelay;
   std::map<ServerId, Peer> peers_;
 };

@@ -53,6 +53,24 @@ TEST_F(ChannelTest, DeliversOnceAndInOrderThoughAThirdOfAllPacketsAreLost) {
   EXPECT_EQ(received_, numbers);
 }
 
+TEST_F(ChannelTest, AForgottenPeerGetsNothingFromBeforeItsNewTerm) {
+  send(1);
+  run(1s);
+  pool_.latency = 1s;
+  send(2);
+  channels_[0].forget(2);
+  send(3);
+  Channel reopened(
+      pool_[2].overlay, 7,
+      [this](ServerId, const Channel::Message& message) { received_.push_back(std::stoi(*message.body)); }, 1);
+  pool_[2].overlay.on_frame(pb::Frame::kChannel, [&](const Arrival& arrival) { reopened.receive(arrival); });
+  EXPECT_TRUE(run(3s).empty());
+  channels_[0].meet(2, 1);
+  send(4);
+  run(3s);
+  EXPECT_EQ(received_, (std::vector{1, 4}));
+}
+
 TEST_F(ChannelTest, DoesNotRepeatAMessageThatIsOnlySlow) {
   int bodies = 0;
   pool_.latency = 2s;

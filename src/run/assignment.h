@@ -21,6 +21,9 @@ struct Assignment {
   std::optional<Allowance> allowance;
   // The groups in which summaries are exchanged. Every worker is in one.
   std::vector<std::vector<ServerId>> groups;
+  uint32_t repeated_in = 0;  // See pb::StepPlan.
+  // It is the first step that a take has begun anew, so the workers of the step before may have been others.
+  bool is_first_repeat = false;
 };
 
 using SharedAssignment = std::shared_ptr<const Assignment>;

@@ -125,6 +125,26 @@ SliceCopy LocalDomain::copy(SliceId id, const Version& version) {
   };
 }
 
+void LocalDomain::wind_back(const Version& version) {
+  pass_.reset();
+  staying_.clear();
+  prepared_.clear();
+  for (auto next = slices_.begin(); next != slices_.end();)
+    next = rewind(next->first, version) ? ++next : slices_.erase(next);
+  substeps_ = 0;
+}
+
+SliceRecord LocalDomain::whole_slice(SliceId id, const Version& version) {
+  const Version last_copied = last_copied_;
+  const SliceCopy owned = copy(id, version);
+  last_copied_ = last_copied;
+  std::optional<SliceState> state = owned ? owned() : hot_.get(physics_, id, version, HotSlices::Use::copy);
+  if (!state) state = store_.load(physics_, id, version, std::nullopt, [this] { ++pieces_loaded_; });
+  SliceRecord record{.info = state->info, .payload = share(base_payload(*state))};
+  if (tally(state->particles) != record.info.tally) throw MemoryError();
+  return record;
+}
+
 // Recovery needs the last committed step. A reader may be about to ask for the one before, and it takes the slices of
 // a step one at a time.
 Step LocalDomain::oldest_step_to_remember(const Assignment& assignment, Step committed) const {
@@ -275,6 +295,13 @@ void LocalDomain::take_ownership(const Assignment& assignment, Step committed) {
       load(id, assignment.previous_version, HotSlices::Use::copy);
     } else {
       slices_.emplace(id, Slice{SliceStepper(physics_, {})});
+    }
+  }
+  if (assignment.is_first_repeat) {
+    for (const size_t range : assignment.previous_layout->owned) {
+      const SliceId id = assignment.previous_layout->plan->slices[range].id;
+      if (!slices_.contains(id) && !layout.find_anywhere(id))
+        load(id, assignment.previous_version, HotSlices::Use::copy);
     }
   }
   std::erase_if(slices_, [&](const auto& entry) {

@@ -91,6 +91,11 @@ class LocalDomain {
   // Takes a slice that is not hot, and has been read a step or two before this server takes it over.
   void prepare(SliceState slice);
 
+  // Gives up all that was done after that version. A slice that cannot be wound back is loaded when it is next needed.
+  void wind_back(const Version& version);
+  // A base of a slice that the store holds in that version. It may be called between any two other calls.
+  SliceRecord whole_slice(SliceId slice, const Version& version);
+
   // A leapfrog step, in order. A step is `Physics::substeps` of them. No step up to `committed` will ever be undone.
   Departures depart(const Assignment& assignment, Step committed);
   // Takes in the migrants, begins a force pass, and returns the size of each owned slice. A second call replaces the

@@ -38,6 +38,8 @@ class RunHost {
   virtual void set_idle(bool idle) = 0;
   // A stretch of force work of this cost has taken this long.
   virtual void worked(double cost, double busy_s) = 0;
+  // The steps under way are repeated, so that their times say as little as those of an epoch's first.
+  virtual void began_anew(RunId) {}
   // This step moves so many particles that its time says nothing about this server's speed.
   virtual void moved_many_particles() = 0;
   // A step has ended here, whose forces cost this much. Adds what the server has sent and written since the last one.

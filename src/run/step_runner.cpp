@@ -78,10 +78,12 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
                parts.domain,       from_wire(run_.physics()),
                parts.reach_margin, Meter(parts.clock, parts.executor)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
+      new_holders_(context_, parts.store),
       warmer_(parts.self, parts.executor, parts.queue, parts.store, parts.domain.hot_slices(), context_.physics),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step),
+      unreported_(step_),
       suspects_a_fault_(plan.start().is_retry()) {
   if (is_scrambled(run_)) context_.least_count_to_build_early = 0;
   // They are used only once, so that a bad one cannot spoil epoch after epoch.
@@ -99,7 +101,11 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
 
 void StepRunner::assign(const pb::StepPlan& plan, SharedLayout layout) {
   const Step step{plan.step()};
-  Assignment assignment{version(step), layout, version(step - 1), newest_layout_, plan.preview_share()};
+  const SharedAssignment before = assignments_.contains(step - 1) ? assignments_.at(step - 1) : nullptr;
+  Assignment assignment{version(step), layout, version(step - 1), before ? before->layout : nullptr,
+                        plan.preview_share()};
+  assignment.repeated_in = plan.repeated_in();
+  assignment.is_first_repeat = before && before->repeated_in != plan.repeated_in();
   for (const pb::StepPlan::Group& group : plan.groups()) {
     assignment.groups.emplace_back(group.servers().begin(), group.servers().end());
   }
@@ -107,8 +113,57 @@ void StepRunner::assign(const pb::StepPlan& plan, SharedLayout layout) {
     if (allowance.server() == context_.self) assignment.allowance = {allowance.count(), allowance.memory_bytes()};
   }
   assignments_[step] = std::make_shared<const Assignment>(std::move(assignment));
-  warmer_.add_plan(step, layout);
-  newest_layout_ = std::move(layout);
+  warmer_.add_plan(step, std::move(layout));
+}
+
+void StepRunner::take_over(const pb::Takeover& takeover, const std::map<Step, SharedLayout>& layouts) {
+  handle([&] {
+    const Step stored{takeover.stored()};
+    const uint32_t last_repeat = assignments_.rbegin()->second->repeated_in;
+    std::optional<Step> first_repeat;
+    for (const pb::StepPlan& plan : takeover.plans()) {
+      const auto layout = layouts.find({plan.step()});
+      if (layout == layouts.end()) continue;
+      if (!layout->second->decomposition) throw DataError("a run came without slices");
+      assign(plan, layout->second);
+      if (!first_repeat && plan.repeated_in() > last_repeat) first_repeat = layout->first;
+    }
+    if (unreported_ <= stored && unreported_ <= layouts.rbegin()->first) throw DataError("a takeover came out of turn");
+    if (first_repeat && *first_repeat <= stored) throw DataError("a takeover repeats a stored step");
+    replicator_.send_all();  // Nothing goes to a dropped server now, but it might once that has rejoined.
+    if (first_repeat) repeat_from(*first_repeat);
+
+    ended_.erase(ended_.begin(), ended_.upper_bound(stored));
+    unreported_ = ended_.empty() ? step_ : ended_.begin()->first;
+    for (const auto& [step, ended] : ended_) {
+      if (ended.loads) context_.host.report(*ended.loads);
+    }
+    unreported_fills_ = layouts.contains(stored) && !takeover.fills().empty() ? std::optional(stored) : std::nullopt;
+    if (layouts.contains(stored)) new_holders_.fill(*assignments_.at(stored), takeover.fills());
+    for (const auto& [step, ended] : ended_) new_holders_.serve(*assignments_.at(step));
+    report_stored_steps();
+  });
+}
+
+void StepRunner::repeat_from(Step step) {
+  context_.inboxes.erase(context_.inboxes.lower_bound({step}), context_.inboxes.end());
+  if (step_ < step) return;
+  context_.host.event("step begun anew");
+  context_.host.began_anew(start_.run);
+  // A walk begins only after all have finished the pass before it. Until then they may need that pass's cells.
+  const bool has_walked = task_ && task_->stage() >= StepTask::Stage::walk;
+  if (finished_pass_ && (finished_pass_->round.step >= step || has_walked)) finished_pass_.reset();
+  if (finished_pass_) finished_pass_->auditor.reset();
+  is_job_void_ |= is_computing_ && step_of_job_ >= step;
+  task_.reset();
+  has_failed_ = false;  // The leader has been told. If it goes on all the same, so must the steps before the failure.
+  step_ = step;
+  ended_.erase(ended_.lower_bound(step), ended_.end());
+  new_holders_.forget_from(step);
+  context_.black_holes_known_to.reset();
+  context_.meter.take();
+  executor_.submit(
+      queue_, [&domain = context_.domain, before = version(step - 1)] { domain.wind_back(before); }, [] {});
 }
 
 Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
@@ -167,25 +222,29 @@ void StepRunner::prepare_takeover(SliceId slice, Step step) {
 
 void StepRunner::mark_committed(Step step, bool run_goes_on) {
   committed_ = step;
+  // Only a false message calls a step committed that this server has not reported.
+  const Step kept = std::min({step, unreported_, assignments_.rbegin()->first});
+  assignments_.erase(assignments_.begin(), assignments_.lower_bound(kept));
+  ended_.erase(ended_.begin(), ended_.lower_bound(kept));
+  new_holders_.forget_before(step);
   warmer_.mark_committed(version(step), run_goes_on);
 }
 
 // Those that know where the particles were in the step before.
 std::set<ServerId> StepRunner::informed_servers(const Assignment& assignment) const {
-  if (!assignment.previous_layout) return {};
+  if (!assignment.previous_layout || assignment.is_first_repeat) return {};
   if (assignment.previous_version == start_) return forecasters_;
-  return {assignment.previous_layout->workers.begin(), assignment.previous_layout->workers.end()};
+  return {last_layout_->workers.begin(), last_layout_->workers.end()};
 }
 
 void StepRunner::adopt_kept_forecast(const Assignment& first) {
-  if (!first.previous_layout || !forecasters_.contains(context_.self)) return;
+  if (!first.previous_layout || first.is_first_repeat || !forecasters_.contains(context_.self)) return;
   if (!start_distribution_) throw DataError("a plan counts on a forecast that is not here");
-  context_.distribution =
-      std::make_shared<const Distribution>(start_distribution_->reopened(first.previous_layout->plan));
+  context_.distribution = std::make_shared<const Distribution>(start_distribution_->reopened(last_layout_->plan));
   context_.host.event("forecast kept across epochs");
 }
 
-void StepRunner::receive(ServerId from, pb::StepMessage message) {
+void StepRunner::receive(ServerId from, pb::StepMessage message, uint32_t take) {
   trace_received(context_.self, from, message);
   handle([&] {
     if (message.has_ready_for_records()) return replicator_.holder_is_early(from, {message.step()});
@@ -194,7 +253,9 @@ void StepRunner::receive(ServerId from, pb::StepMessage message) {
     if (targets != nullptr) context_.peers_targets[from] = share(std::move(*targets->mutable_targets()));
 
     const Round round{{message.step()}, message.round()};
-    if (finished_pass_ && round < finished_pass_->round) return;  // A late reply that nobody needs.
+    // A late reply that nobody needs, or work that has been given up.
+    if ((finished_pass_ && round < finished_pass_->round) || round.step < assignments_.begin()->first) return;
+    if (assignments_.contains(round.step) && take < assignments_.at(round.step)->repeated_in) return;
     if (context_.inboxes.size() > kMaxOpenRounds) throw DataError("too many messages came out of turn");
     if (message.has_cells()) context_.domain.set_has_mail(true);
     context_.inboxes[round].add(from, std::move(message));
@@ -246,7 +307,9 @@ void StepRunner::run(Job job) {
       is_computing_ = false;
       context_.meter.charge_work(phase);
       trace_end_of_job(context_.self);
+      const bool is_void = std::exchange(is_job_void_, false);
       if (*failure) std::rethrow_exception(*failure);
+      if (is_void) return;
       done();
       if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);
       if (task_ && task_->is_spoiled()) return give_up_spoiled_step();
@@ -258,7 +321,20 @@ void StepRunner::run(Job job) {
 }
 
 std::optional<Job> StepRunner::next_job() {
-  if (std::optional<Job> job = answer_late_peers()) return job;
+  if (std::optional<Job> job = answer_late_peers()) {
+    step_of_job_ = finished_pass_->round.step;
+    return job;
+  }
+  const bool others_wait = !has_failed_ && (!task_ || task_->stage() == StepTask::Stage::drift);
+  std::optional<Job> job = others_wait ? std::nullopt : new_holders_.next_job();
+  step_of_job_.reset();
+  if (job) return job;
+  if (job = next_job_of_step(); !job) return new_holders_.next_job();
+  step_of_job_ = step_;
+  return job;
+}
+
+std::optional<Job> StepRunner::next_job_of_step() {
   if (has_failed_) return task_ && task_->is_spoiled() ? draw_sample() : std::nullopt;
   if (std::optional<Job> job = advance_step()) return job;
   if (std::optional<Job> job = draw_sample()) return job;
@@ -314,6 +390,17 @@ std::optional<Job> StepRunner::begin_step() {
     if (store_.holds(slice, assignment.previous_version)) continue;
     trace_awaited(context_.self, slice);
     return std::nullopt;
+  }
+  if (assignment.is_first_repeat) {
+    // Its own slices may have to be loaded too.
+    for (const size_t range : assignment.previous_layout->owned) {
+      if (!store_.holds(assignment.previous_layout->plan->slices[range].id, assignment.previous_version)) {
+        replicator_.send_all();
+        return std::nullopt;
+      }
+    }
+    context_.distribution.reset();
+    context_.black_holes_known_to.reset();
   }
   if (assignment.layout->is_worker) {
     if (step_ == start_.step + 1) adopt_kept_forecast(assignment);
@@ -376,7 +463,7 @@ void StepRunner::finish_task() {
   kept_forecasts_.keep(version(step_), context_.distribution);
   kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
-  const bool is_first = step_ == start_.step + 1;
+  const bool is_first = step_ == start_.step + 1 || assignments_.at(step_)->is_first_repeat;
   end_step(std::move(output), std::move(loads));
   if (is_first) replicator_.send_all();  // The pool has shown nothing since before the fault.
 }
@@ -404,8 +491,13 @@ void StepRunner::end_step(StepOutput output, std::optional<pb::Report> loads) {
   for (const Delivery& delivery : output.deliveries) {
     if (delivery.record.parent) context_.domain.hot_slices().add(delivery.record);
   }
+  // The plan may have been mended since the step began.
+  const Assignment& assignment = *assignments_.at(step_);
+  const SharedLayout layout = last_layout_ = assignment.layout;
+  for (Delivery& delivery : output.deliveries)
+    std::erase_if(delivery.holders, [&](ServerId holder) { return !layout->plan->parents.contains(holder); });
+  if (step_ != start_.step) new_holders_.end_step(assignment, output.deliveries);
   replicator_.end_step(step_, context_.meter.busy_s() / context_.physics.substeps, std::move(output.deliveries));
-  const SharedLayout layout = assignments_.extract(step_).mapped()->layout;
 
   pb::Report report;
   report.set_step(step_.value);
@@ -426,9 +518,9 @@ void StepRunner::end_step(StepOutput output, std::optional<pb::Report> loads) {
   }
   if (loads) {
     *loads->mutable_loads()->mutable_totals() = stored;
-    context_.host.report(std::move(*loads));
+    context_.host.report(*loads);
   }
-  unstored_[step_] = {layout, std::move(report)};
+  ended_[step_] = {std::move(loads), std::move(report)};
 
   task_.reset();
   step_ = step_ + 1;
@@ -437,9 +529,10 @@ void StepRunner::end_step(StepOutput output, std::optional<pb::Report> loads) {
 
 void StepRunner::ask_for_records() {
   std::set<ServerId> owners;
-  for (const auto& [step, unstored] : unstored_) {
-    for (const SliceId slice : unstored.layout->held) {
-      if (!store_.holds(slice, version(step))) owners.insert(unstored.layout->find(slice)->owner);
+  for (Step step = unreported_; step < step_; step = step + 1) {
+    const Layout& layout = *assignments_.at(step)->layout;
+    for (const SliceId slice : layout.held) {
+      if (!store_.holds(slice, version(step))) owners.insert(layout.find(slice)->owner);
     }
   }
   owners.erase(context_.self);
@@ -448,14 +541,22 @@ void StepRunner::ask_for_records() {
   context_.send(std::vector(owners.begin(), owners.end()), std::move(message));
 }
 
+bool StepRunner::is_durable(Step step) const {
+  const Layout& layout = *assignments_.at(step)->layout;
+  const auto is_durable = [&](SliceId slice) { return store_.holds(slice, version(step)); };
+  return std::ranges::all_of(layout.held, is_durable);
+}
+
 void StepRunner::report_stored_steps() {
-  while (!unstored_.empty()) {
-    const Step step = unstored_.begin()->first;
-    const Layout& layout = *unstored_.begin()->second.layout;
-    const auto is_durable = [&](SliceId slice) { return store_.holds(slice, version(step)); };
-    if (!std::all_of(layout.held.begin(), layout.held.end(), is_durable)) return;
-    context_.host.report(std::move(unstored_.extract(step).mapped().report));
+  if (unreported_fills_) {
+    if (!is_durable(*unreported_fills_)) return;
+    pb::Report report;
+    report.set_step(std::exchange(unreported_fills_, std::nullopt)->value);
+    *report.mutable_stored()->mutable_tally() = to_wire(Tally());  // The leader has checked it already.
+    context_.host.report(std::move(report));
   }
+  for (; unreported_ < step_ && is_durable(unreported_); unreported_ = unreported_ + 1)
+    context_.host.report(ended_.at(unreported_).stored);
 }
 
 }  // namespace driftwell

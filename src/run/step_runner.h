@@ -2,7 +2,7 @@
 // time on Queue::compute, and reports each step to the leader. Of the jobs that are ready, it takes the first of these:
 //
 //   1. Answers from the last force pass to workers that are still in it. They are late, so everyone waits for them.
-//   2. The next job of the current step.
+//   2. The next job of the current step, or once that has sent its migrants, a whole slice for a new holder.
 //   3. Drawing a sample of the last force pass for an audit.
 //   4. Building the next tree, as far as that is possible without the last migrants.
 //
@@ -17,6 +17,7 @@
 #include "proto/cluster.pb.h"
 #include "run/delta_replicator.h"
 #include "run/kept_forecasts.h"
+#include "run/new_holders.h"
 #include "run/params.h"
 #include "run/slice_warmer.h"
 #include "run/step_task.h"
@@ -46,7 +47,11 @@ class StepRunner {
 
   // Plans must come in the order of their steps. A message may come before the plan of its step.
   void add_plan(const pb::StepPlan& plan, SharedLayout layout);
-  void receive(ServerId from, pb::StepMessage message);
+  // `take` is the sender's, and is not later than this server's.
+  void receive(ServerId from, pb::StepMessage message, uint32_t take = 0);
+  // Goes on under mended plans. `layouts` are those of them that have this server. The steps whose workers have changed
+  // begin anew, new holders get what they lack, and all steps after the stored one are reported again.
+  void take_over(const pb::Takeover& takeover, const std::map<Step, SharedLayout>& layouts);
   // More is durable in this server's store.
   void stored();
   // A run that is paused or has ended does not go on.
@@ -54,7 +59,7 @@ class StepRunner {
 
   Step step() const { return step_; }
   // The first step that has not been reported as stored.
-  Step unreported() const { return unstored_.empty() ? step_ : unstored_.begin()->first; }
+  Step unreported() const { return unreported_; }
 
   struct Progress {
     double busy_s;
@@ -69,13 +74,14 @@ class StepRunner {
     Round round;
     std::optional<ServerId> auditor;  // Until a sample has been drawn, or can no longer be.
   };
-  struct Unstored {
-    SharedLayout layout;
-    pb::Report report;
+  struct EndedStep {
+    std::optional<pb::Report> loads;
+    pb::Report stored;
   };
 
   Version version(Step step) const { return step == start_.step ? start_ : Version{start_.run, step, epoch_}; }
   void assign(const pb::StepPlan& plan, SharedLayout layout);
+  void repeat_from(Step step);
   Job open_epoch(const pb::StepPlan::Start& start);
   void prepare_takeover(SliceId slice, Step step);
   void adopt_kept_forecast(const Assignment& first);
@@ -91,6 +97,7 @@ class StepRunner {
   void run(Job job);
   std::optional<Job> next_job();
   std::optional<Job> answer_late_peers();
+  std::optional<Job> next_job_of_step();
   std::optional<Job> advance_step();
   bool rests();
   std::optional<Job> begin_step();
@@ -102,6 +109,7 @@ class StepRunner {
   pb::Report loads_of(const StepOutput& output);
   void end_step(StepOutput output, std::optional<pb::Report> loads = std::nullopt);
   void ask_for_records();
+  bool is_durable(Step step) const;
   void report_stored_steps();
 
   Clock& clock_;
@@ -115,24 +123,29 @@ class StepRunner {
   std::mt19937_64 random_;
   RunContext context_;
   DeltaReplicator replicator_;
+  NewHolders new_holders_;
   SliceWarmer warmer_;
   const std::set<ServerId> forecasters_;   // Those that have kept the distribution of `start_`,
   SharedDistribution start_distribution_;  // and this server's own, if it has.
 
   bool is_computing_ = false;
+  std::optional<Step> step_of_job_;  // If the job under way is part of one.
+  bool is_job_void_ = false;         // That step has begun anew since.
   bool is_resting_ = false;
   // It begins no more work, but still does what earlier steps need in order to commit.
   bool has_failed_ = false;
   const char* awaited_ = "wait_plan";  // The phase to which the time before the next job is charged.
   Step step_;
   Step committed_;
-  std::map<Step, SharedAssignment> assignments_;  // From `step_` on.
-  SharedLayout newest_layout_;
-  std::optional<StepTask> task_;  // For `step_`, once it can begin.
+  Step unreported_;
+  std::optional<Step> unreported_fills_;          // The stored step, if this take has given it new holders.
+  std::map<Step, SharedAssignment> assignments_;  // From the committed step on.
+  SharedLayout last_layout_;                      // Under which the step before `step_` was computed.
+  std::optional<StepTask> task_;                  // For `step_`, once it can begin.
   std::optional<FinishedPass> finished_pass_;
   uint32_t passes_without_audit_ = 0;
-  bool suspects_a_fault_;  // The next sample is a large one, and is not put off.
-  std::map<Step, Unstored> unstored_;
+  bool suspects_a_fault_;            // The next sample is a large one, and is not put off.
+  std::map<Step, EndedStep> ended_;  // Those that are not committed yet.
   Lifetime lifetime_;
 };
 

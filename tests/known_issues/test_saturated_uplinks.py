@@ -36,7 +36,7 @@ def count_false_silences(folder):
         time.sleep(20)
         labs.servers["e"].kill()  # The others then fill their uplinks with its slices.
         time.sleep(30)
-        return sum(re.search(r" ends: (. hears nothing from [a-d]|.*links that stall)", line) is not None
+        return sum(re.search(r" (ends|goes on without .*): (. hears nothing from [a-d]|.*links that stall)", line) is not None
                    for name in NAMES for line in labs.log(name).read_text().splitlines())
 
 

@@ -30,6 +30,8 @@ class Bounds:
     orders: int = 0  # How often the operator may give `trust-disks`.
     pre_votes: bool = False
     excuses: bool = False
+    takes: bool = False  # Whether servers may be dropped from a running epoch at any time, and rejoin it.
+    absent: int = 0  # How many members a cold start may do without.
     overlaps: bool = False  # Whether anything else may happen during an election. That multiplies the states.
     bug: str = "none"
     assumes_a_copy: bool = True
@@ -48,7 +50,7 @@ class Bounds:
             "RESTARTS": self.restarts, "OLD_DISKS": self.old, "EMPTY_DISKS": self.empty, "TRUST_ORDERS": self.orders,
             "PRE_VOTES": int(self.pre_votes), "EXCUSES": int(self.excuses), "BUG": self.bug,
             "OVERLAPS": int(self.overlaps), "ASSUMES_A_COPY": int(self.assumes_a_copy),
-            "CHECKS_PROMISES": int(self.checks_promises),
+            "CHECKS_PROMISES": int(self.checks_promises), "TAKES": int(self.takes), "ABSENT": self.absent,
         }
 
 
@@ -69,6 +71,9 @@ SEARCHES = {
     "replacing": Bounds("ABC ABD", (3, 2)),
     "true_order": Bounds("ABC", (2, 1, 1), restarts=2, orders=2),
     "false_order": Bounds("ABC", (1, 2, 1, 1), restarts=1, empty=1, orders=1),
+    "takes": Bounds("ABC", (3, 1), restarts=2, old=1, empty=1, excuses=True, takes=True),
+    "takes_during_a_change": Bounds("ABC AB", (3, 1), restarts=1, old=1, takes=True),
+    "one_never_returns": Bounds("ABCD", (2, 1), restarts=3, old=2, absent=1),
     "omitted_tails": TAILS,
 }
 
@@ -77,6 +82,11 @@ LONG_SEARCHES = {
     "replacing_in_three_epochs": Bounds("ABC ABD", (3, 1, 1)),
     "replacing_with_an_old_disk": Bounds("ABC ABD", (3, 2), restarts=1, old=1),
     "order_during_a_change": Bounds("ABC AB", (3, 2), restarts=2, orders=1, overlaps=True),
+    "takes_among_four": Bounds("ABCD", (2, 1), restarts=2, old=1, excuses=True, takes=True),
+    "takes_in_elections": Bounds("ABC", (2, 2, 1), restarts=1, old=1, overlaps=True, takes=True),
+    "one_of_five_never_returns": Bounds("ABCDE", (2, 1), restarts=2, old=2, absent=1),
+    "one_never_returns_twice": Bounds("ABCD", (1, 1, 1), restarts=3, old=2, absent=1),
+    "one_never_returns_in_elections": Bounds("ABCD", (1, 1, 1), restarts=2, old=1, absent=1, overlaps=True),
     # The other rules keep every entry even if promises are forgotten. So only a check of the promise itself sees that.
     "forgotten_promises": Bounds("ABC", (2, 1, 1), restarts=2, orders=1, overlaps=True, bug="promise_not_synced",
                                  checks_promises=False),
@@ -100,6 +110,9 @@ PLANTED_BUGS = {
     "lost_majority_goes_on": Bounds("ABC", (2, 1), restarts=2, empty=2, assumes_a_copy=False),
     "refilled_before_the_commit": Bounds("ABC", (2, 1, 1), restarts=2, empty=2, assumes_a_copy=False),
     "trust_disks_undone": Bounds("ABC", (1, 2, 1, 1), restarts=1, empty=1, orders=1),
+    "dropped_too_early": Bounds("ABC", (2, 1), restarts=1, old=1, takes=True),
+    "rejoined_counts_as_confirmed": Bounds("ABC", (2, 1), restarts=1, old=1, takes=True),
+    "too_many_absent": Bounds("ABC", (2, 1), restarts=1, old=1),
     "contested_tail_not_asked_again": TAILS,
     "tail_matched_by_its_length": TAILS,
 }

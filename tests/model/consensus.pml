@@ -28,6 +28,8 @@
 #define TRUST_ORDERS 0
 #define PRE_VOTES    0  /* Whether a server may learn an entry without standing in an epoch. */
 #define EXCUSES      0  /* Whether a server may acknowledge an append before it has synced it. */
+#define TAKES        0  /* Whether servers may be dropped with an append in flight, and may rejoin their epoch. */
+#define ABSENT       0  /* How many members a cold start may do without. */
 #define BUG          none
 #define OVERLAPS     1  /* Whether anything else may happen during an election. */
 #define ASSUMES_A_COPY  1
@@ -45,7 +47,8 @@ mtype = {
   promise_not_synced, no_epoch_fence, no_joint_majority, change_in_one_append,
   no_catch_up_rule, caught_up_before_the_commit, promises_not_repeated, seen_membership_ignored,
   newest_entry_not_learned, witness_spared, plan_for_an_earlier_incarnation, minority_has_synced,
-  released_too_early, lost_majority_goes_on, refilled_before_the_commit, trust_disks_undone
+  released_too_early, lost_majority_goes_on, refilled_before_the_commit, trust_disks_undone,
+  dropped_too_early, rejoined_counts_as_confirmed, too_many_absent
 };
 #define PLANTED(bug) (BUG == bug)
 
@@ -71,7 +74,8 @@ mtype = {
 
 /* These judge a part of the answers to the prepare round of epoch e (Campaign::has_quorum). */
 #define SOUND(e, set) ((set) & (PLANTED(no_catch_up_rule) -> ~emptied[e] : witnesses[e]) & ~doubting[e])
-#define IS_EVERYONE(e, set) ((LISTED(entry[e]) & ~((set) & ~doubting[e])) == 0 && \
+#define IS_EVERYONE(e, set) (COUNT(LISTED(entry[e]) & ~(set)) <= ABSENT + PLANTED(too_many_absent) && \
+                             (LISTED(entry[e]) & (set) & doubting[e]) == 0 && \
                              (!HAS_LOST_A_MAJORITY(entry[e], emptied[e]) || PLANTED(lost_majority_goes_on)))
 #define HAS_QUORUM(e, set, is_trusted) (HAS(set, leader[e]) && IS_MAJORITY(entry[e], set) && \
                                         (KNOWS_EVERYTHING(entry[e], SOUND(e, set)) || IS_EVERYONE(e, set) || is_trusted))
@@ -108,6 +112,7 @@ byte committed[EPOCHS], committed_tree[EPOCHS];  /* The last entry that is confi
 
 /* What only the observer knows. */
 byte restarts, old_disks, empty_disks, trust_orders;
+byte replaced;           /* With ABSENT: the servers that have seen no commit since their disks were replaced. */
 byte answered[SERVERS];  /* The latest epoch that the server has been heard to promise since it got its disk. */
 byte electing;           /* Without OVERLAPS: the epoch whose election holds up all else, or 0. */
 byte confirmed;          /* The newest entry that must never be lost. */
@@ -144,13 +149,15 @@ inline check_promise() {
 
 /* ---- What is assumed ---- */
 
-/* One sound disk of a member has the newest confirmed entry. The search leaves every path on which that fails. */
+/* One sound disk of a member has the newest confirmed entry. If a cold start may do without some members, these and
+ * the replaced disks are also never a majority. The search leaves every path on which that fails. */
 bool is_covered = true;
 inline review_cover() {
   holders = 0;
   for (i : 0 .. SERVERS - 1) { holders = holders | (DESCENDS(synced_config[i], confirmed) << i) }
   is_covered = !ASSUMES_A_COPY || old_disks + empty_disks == 0 || confirmed == 0 ||
-               (holders & before[confirmed] & after[confirmed]) != 0
+               (holders & before[confirmed] & after[confirmed]) != 0;
+  is_covered = is_covered && (ABSENT == 0 || 2 * (COUNT(replaced) + ABSENT) <= COUNT(MEMBERS_1))
 }
 
 /* ---- A server (voter.cpp, metadata_log.cpp, vote.cpp and driver/session.cpp) ---- */
@@ -204,6 +211,7 @@ inline answer() {
 inline see_commit(server) {
   ADD(caught_up, server);
   DROP(blank, server);
+  DROP(replaced, server);
   trusted_at[server] = trusted[config[server]];
   seen_config[server] = (LISTED(config[server]) == LISTED(seen_config[server]) -> seen_config[server] : config[server])
 }
@@ -247,6 +255,7 @@ inline replace_disk(backup) {
   synced_blank = (synced_blank & ~BIT(s)) | ((backup == 0) << s);
   DROP(blank, s);
   answered[s] = 0;
+  replaced = replaced | ((ABSENT > 0) << s);
   restart()
 }
 
@@ -321,7 +330,7 @@ inline open_epoch(serial) {
  * needs no leader, though its last messages may still arrive. */
 #define IS_SPENT(e) ((stage[e] == OPEN && entry[e] + 1 == FIRST(e + 1)) || \
                      (stage[e] == APPENDING && (tree[e] & ~acked[e] & ~followers[e]) != 0 && \
-                      !PLANTED(plan_for_an_earlier_incarnation)))
+                      !TAKES && !PLANTED(plan_for_an_earlier_incarnation)))
 inline tidy() {
   electing = 0;
   for (i : 0 .. EPOCHS - 1) {
@@ -454,12 +463,27 @@ init {
        ACTION(HAS(followers[e] & committed_tree[e], s) && config[s] == committed[e])
          printf("Server %d sees that entry %d is committed\n", s, config[s]); see_commit(s) END
 
-       /* Joins::take_in and WorkerChoice::next_worker_set change the tree of a running epoch. */
+       /* Joins::take_in and Takes::drop change the tree of a running epoch. */
+#if !TAKES
        ACTION(HAS_LEADER(e) && MAY_ISSUE && !HAS(ever_in_tree[e], s) && IS_WILLING)
          printf("Server %d joins epoch %d\n", s, e); promise(); ADD(tree[e], s); ADD(ever_in_tree[e], s) END
        ACTION(HAS_LEADER(e) && MAY_ISSUE && HAS(tree[e], s) && s != leader[e] &&
               IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(released_too_early) -> tree[e] : committed_tree[e])))
          printf("Server %d is released from epoch %d\n", s, e); DROP(tree[e], s) END
+#else
+       /* Whoever has acknowledged without syncing must do so again. */
+       ACTION(HAS_LEADER(e) && stage[e] > PREPARING && HAS(tree[e], s) && s != leader[e] &&
+              IS_MAJORITY(entry[e], tree[e] & ~BIT(s) & (PLANTED(dropped_too_early) -> tree[e] : committed_tree[e])))
+         printf("Server %d is dropped from epoch %d\n", s, e);
+         DROP(tree[e], s); DROP(synced[e], s);
+         acked[e] = synced[e];
+         committed_tree[e] = committed_tree[e] & ~(!PLANTED(rejoined_counts_as_confirmed) << s) END
+       ACTION(stage[e] == APPENDING && HAS(tree[e] & ~acked[e] & followers[e], s) && config[s] == entry[e])
+         printf("Server %d acknowledges entry %d again\n", s, entry[e]); save(s); ADD(acked[e], s); ADD(synced[e], s) END
+       ACTION(HAS_LEADER(e) && MAY_ISSUE && !HAS(tree[e] | (committed_tree[e] * !PLANTED(rejoined_counts_as_confirmed)), s) &&
+              e + 1 >= promised[s])
+         printf("Server %d rejoins epoch %d\n", s, e); promise(); ADD(tree[e], s) END
+#endif
        :: else -> s = 0; e = 0
        fi
     fi

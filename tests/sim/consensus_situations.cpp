@@ -54,6 +54,15 @@ std::vector<Host*> await_everyone(World& world) {
   return hosts;
 }
 
+// That ends the epoch under the same leader, which a follower's crash does not.
+void make_it_give_up(Host& follower) { follower.set_disk_health(MemoryDisk::Health::failing); }
+
+void restart_with_a_sound_disk(Host& host) {
+  host.set_disk_health(MemoryDisk::Health::good);
+  host.crash();
+  host.start();
+}
+
 void cut_off(World& world, const HostSet& inside) {
   HostSet outside;
   for (const Host& host : world.hosts) {
@@ -81,7 +90,7 @@ void cut_power_after_a_promise(const Actors& actors) {
     const auto is_counted = [&] { return counted > last; };
 
     voter.set_hang(Queue::metadata, Runtime::Hang::blocked);
-    crashed.crash();
+    &crashed == hosts[0] ? crashed.crash() : make_it_give_up(crashed);
     if (!world.timeline.run(world.timeline.chance.between(200ms, 2s), is_counted)) {
       voter.set_hang(Queue::metadata, Runtime::Hang::none);
       await(world, "count the promise", is_counted);
@@ -91,7 +100,7 @@ void cut_power_after_a_promise(const Actors& actors) {
     require(record && record->promised >= counted, "{} has forgotten a promise that a leader has counted",
             voter.name());
     voter.start();
-    crashed.start();
+    restart_with_a_sound_disk(crashed);
   }
 }
 
@@ -235,8 +244,9 @@ void overtake_an_append(const Actors& actors) {
     if (from == leader.id && to == late.id && lane == Lane::step && epoch > last)
       held_back.push_back(std::exchange(packet, {}));
   };
-  hosts[3]->restart();
+  make_it_give_up(*hosts[3]);
   await(world, "open an epoch", [&] { return appended.contains(late.id) && appended.contains(witness.id); });
+  restart_with_a_sound_disk(*hosts[3]);
 
   cut_off(world, {late.id, witness.id});
   world.timeline.run(20s);

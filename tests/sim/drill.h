@@ -69,6 +69,7 @@ class Drill {
   void pause(Host& victim);
   void restart_later(Host& victim);
   void eavesdrop(const std::function<void(ServerId from, ServerId to, const Packet&)>& listener);
+  void end_the_epoch(Host& bystander);
   void expect_idle_until_called(const Host& victim);
   // Runs `task` once, when the victim's answer to a prepare round arrives, with the poll that it answers.
   void after_prepare_of(Host& victim, std::function<void(ServerId asker, const Packet& poll)> task);

@@ -218,14 +218,28 @@ void Drill::after_prepare_of(Host& victim, std::function<void(ServerId, const Pa
   });
 }
 
-// The epoch opens because a server that holds nothing in common with the victim restarts.
+// A mere restart is mended inside the epoch. So the server first gives up for its disk, and restarts in the prepare
+// round.
+void Drill::end_the_epoch(Host& bystander) {
+  bystander.set_disk_health(MemoryDisk::Health::failing);
+  eavesdrop([this, &bystander, is_done = false](ServerId, ServerId, const Packet& packet) mutable {
+    if (is_done || !prepare_call_in(packet)) return;
+    is_done = true;
+    timeline_.after({}, [&bystander] {
+      bystander.set_disk_health(MemoryDisk::Health::good);
+      bystander.restart();
+    });
+  });
+}
+
+// The epoch opens because of a server that holds nothing in common with the victim.
 void Drill::hang_as_epoch_opens() {
   Host& victim = worker();
   after_prepare_of(victim, [this, &victim](ServerId, const Packet&) { pause(victim); });
-  choose([&](const Plan& plan, ServerId server) {
+  end_the_epoch(choose([&](const Plan& plan, ServerId server) {
     const auto is_shared = [&](const SlicePlan& slice) { return holds(slice, server) && holds(slice, victim.id); };
     return std::none_of(plan.slices.begin(), plan.slices.end(), is_shared);
-  }).restart();
+  }));
 }
 
 // From now until it gets a prepare round of its own, the victim must follow no plan.
@@ -251,7 +265,7 @@ void Drill::lose_disk_in_prepare() {
     world_.fabric.arrive(asker, victim.id, Lane::control, poll);
     expect_idle_until_called(victim);
   });
-  choose([](const Plan& plan, ServerId server) { return !relays(plan, server); }).restart();
+  end_the_epoch(choose([](const Plan& plan, ServerId server) { return !relays(plan, server); }));
 }
 
 }  // namespace driftwell::sim

@@ -33,6 +33,22 @@ BUGS = {
         ("run/step_runner.cpp", "is_durable = [&](SliceId slice) {",
          "is_durable = [&](SliceId slice) { if (layout.find(slice)->owner != context_.self) return true;"),
     ],
+    "two-takes-counted": [
+        ("cluster/driver/relay.cpp", "if (report.take() != epoch_context_.take) return;", "report.set_take(epoch_context_.take);"),
+        ("cluster/driver/run_session.cpp", "relay_.forget_reports();", ""),
+    ],
+    "commit-before-the-new-copy": [
+        ("cluster/driver/plan_mender.cpp", "if (!is_short && any_holder(is_elsewhere)) return;",
+         "if (is_short || any_holder(is_elsewhere)) return;"),
+    ],
+    "void-work-accepted": [
+        ("run/step_runner.cpp", "take < assignments_.at(round.step)->repeated_in", "take > take + 1"),
+    ],
+    "no-term-fence": [
+        ("net/channel.cpp", "if (head.receivers_term() != term_) return;", ""),
+        ("net/channel.cpp", "if (peer.is_forgotten || peer.term != head.senders_term()) return;", ""),
+    ],
+    "a-tenth-may-be-absent": [("cluster/consensus/quorum.cpp", "kMembersForEachAbsent = 20", "kMembersForEachAbsent = 10")],
     "adopted-on-one-copy": [
         ("cluster/driver/recovery_point.cpp", "return machines.size() >= 2;", "return machines.size() >= 1;"),
     ],
@@ -260,6 +276,11 @@ BUGS = {
 }
 # Storms meet these too seldom, so the simulator is told to stage them.
 FLAGS = {
+    "two-takes-counted": "--staged takeovers",
+    "commit-before-the-new-copy": "--staged takeovers",
+    "void-work-accepted": "--staged takeovers",
+    "no-term-fence": "--staged takeovers",
+    "a-tenth-may-be-absent": "--staged a-few-never-return",
     "plan-for-an-earlier-incarnation": "--drill",
     "promise-not-synced": "--staged power-cut-after-a-promise",
     "no-joint-majority": "--staged split-during-a-change",

@@ -59,6 +59,7 @@ Referee::Referee(World& world, const Options& options)
     require(ever_damaged_ || (event != "epoch stuck" && event != "bad packet"),
             "{} reports '{}' with no damage to blame", host.name(), event);
     require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
+    if (event == "servers dropped inside the epoch") close_looks_ = 3;
     if (event == "waited for disk space") storage().note_wait_for_room();
     if (event != "journal damaged" || has_stored_journal_.contains(host.id)) return;
     if (host.has_lost_power || !has_ever_caught_up_.contains(host.id)) without_journal_.insert(host.id);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "tests/sim/storage_referee.h"
+#include "tests/sim/take_referee.h"
 
 namespace driftwell::sim {
 
@@ -86,6 +87,7 @@ class Referee {
   bool inspect_disks_;
   Runs runs_;
   StorageReferee storage_;
+  TakeReferee takes_{world_, [this] { return judging_ && inspect_disks_ && !world_.scenario.hostile; }};
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
   // A server that has not caught up shows a configuration before it is committed. The disks are judged by this one.
   std::shared_ptr<const pb::ClusterConfig> committed_config_;

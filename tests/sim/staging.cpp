@@ -15,6 +15,7 @@
 #include "tests/sim/consensus_situations.h"
 #include "tests/sim/guest_situations.h"
 #include "tests/sim/side_run_situations.h"
+#include "tests/sim/takeover_situations.h"
 
 namespace driftwell::sim {
 namespace {
@@ -31,6 +32,14 @@ class Stage : Actors {
   void restart_in_turn() { sim::restart_in_turn(*this); }
   void crash_during_a_wave_of_joins() { sim::crash_during_a_wave_of_joins(*this); }
   void join_with_plain_invitations() { sim::join_with_plain_invitations(*this); }
+  void take_over_in_turn() { sim::take_over_in_turn(*this); }
+  void take_over_beside_a_side_run() { sim::take_over_beside_a_side_run(*this); }
+  void fail_during_takeovers() { sim::fail_during_takeovers(*this); }
+  template <int kStepS>
+  void let_guests_leave() {
+    let_guests_leave_at_any_time(*this, std::chrono::seconds(kStepS));
+  }
+  void cut_power_for_good() { sim::cut_power_for_good(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
   void lag_a_lab_under_a_side_run() { sim::lag_a_lab_under_a_side_run(*this); }
@@ -781,12 +790,19 @@ class Stage : Actors {
     });
   }
 
+  // A leader gives a step one digest, so an append that a single server has logged must be the last of its epoch.
+  Host& lose_a_follower_with_its_epoch() {
+    Host& host = *followers(1).front();
+    host.cut_power();
+    leader().restart();
+    return host;
+  }
+
   // A server was the only one to log its newest step with a spoiled digest, in a later epoch than the true one. It must
   // take the true one when it returns, whether to a running pool or to an election.
   void return_with_another_digest() {
     advance(run_, 8);
-    Host& host = *followers(1).front();
-    host.cut_power();
+    Host& host = lose_a_follower_with_its_epoch();
     advance(run_, 2 * kStepsInFlight);
     MetadataRecord record = *read_metadata_record(host.disk);
     History& history = record.histories.at(run_.id());
@@ -813,8 +829,7 @@ class Stage : Actors {
   void return_with_a_spoiled_tail() {
     Chance& chance = world.timeline.chance;
     advance(run_, 8);
-    Host& host = *followers(1).front();
-    host.cut_power();
+    Host& host = lose_a_follower_with_its_epoch();
     MetadataRecord record = *read_metadata_record(host.disk);
     History& history = record.histories.at(run_.id());
     const Step first = history.end();
@@ -1803,6 +1818,9 @@ void set_up_for_guests(Scenario& scenario) {
   scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
 }
 
+// The seed still chooses the balancer's mode, and the scrambled one makes deep trees and moves all slices.
+void set_up_for_takeovers(Scenario& scenario) { set_up_labs(scenario, 6, 0); }
+
 // Each new checkpoint would be copied.
 void set_up_for_restarts(Scenario& scenario) {
   set_up_labs(scenario, 5, 0);
@@ -1859,6 +1877,14 @@ const std::map<std::string, Situation>& situations() {
       {"power-cut-after-a-promise",
        {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"guests", {&Stage::lend_thirty_guests, set_up_for_guests}},
+      {"guests-leave-in-steps-of-4-s", {&Stage::let_guests_leave<4>, set_up_for_guests, false}},
+      {"guests-leave-in-steps-of-10-s", {&Stage::let_guests_leave<10>, set_up_for_guests, false}},
+      {"guests-leave-in-steps-of-30-s", {&Stage::let_guests_leave<30>, set_up_for_guests, false}},
+      {"takeovers", {&Stage::take_over_in_turn, set_up_for_takeovers}},
+      {"takeovers-beside-a-side-run", {&Stage::take_over_beside_a_side_run, set_up_for_takeovers}},
+      {"faults-during-takeovers", {&Stage::fail_during_takeovers, set_up_for_takeovers}},
+      {"a-few-never-return",
+       {&Stage::cut_power_for_good, [](Scenario& scenario) { set_up_labs(scenario, 20, 0); }, false}},
       {"a-thousand-guests",
        {&Stage::lend_a_thousand_guests,
         [](Scenario& scenario) {

@@ -8,9 +8,14 @@
 // The other members are called permanent.
 #pragma once
 
+#include <chrono>
+
 #include "cluster/consensus/quorum.h"
 
 namespace driftwell {
+
+// From SIGTERM until a guest exits, whether or not it is dismissed. Slurm kills a job after 30 s.
+constexpr std::chrono::seconds kLongestHandoverOfAGuest(18);
 
 // The machines of the servers that are no guests, and are not `without`.
 std::set<std::string_view> permanent_machines(const Participants& servers, const std::set<ServerId>& without = {});

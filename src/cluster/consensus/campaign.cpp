@@ -23,6 +23,14 @@ bool names_a_leader(const pb::Answers& answers) {
   return std::any_of(answers.servers().begin(), answers.servers().end(), follows_another);
 }
 
+std::vector<std::string> absent_members(const pb::ClusterConfig& config, const Participants& present) {
+  std::vector<std::string> names;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (has_vote(member) && !present.contains(id_of(member.server()))) names.push_back(member.server().name());
+  }
+  return names;
+}
+
 // Why a majority is not enough, and what the operator would vouch for.
 std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& present,
                          const std::vector<std::string>& absent) {
@@ -151,6 +159,11 @@ bool Campaign::learn(const pb::Poll::Question& question, pb::Answers& answers) {
 }
 
 bool Campaign::has_quorum(const Participants& present) const {
+  return has_quorum_without_rule_8(present) || (campaign_options_.may_lack_a_few && present.contains(context_.self) &&
+                                                is_nearly_everyone(*metadata_.config(), present));
+}
+
+bool Campaign::has_quorum_without_rule_8(const Participants& present) const {
   const pb::ClusterConfig& config = *metadata_.config();
   // The campaign may have learned of a later order. This one could then not be recorded, and would protect nothing.
   const std::optional<pb::TrustOrder>& trust = campaign_options_.trust;
@@ -252,6 +265,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     case PrepareSurvey::Next::done:
       break;
   }
+  if (!has_quorum_without_rule_8(present) && !survey_->can_go_on(present)) return lose(answers, present);
   win(std::move(present));
 }
 
@@ -269,7 +283,12 @@ void Campaign::win(Participants present) {
       outcome.trust = *campaign_options_.trust;
       DW_CHECK(outcome.trust.signed_at() >= config.disks_trusted().signed_at());  // Rule 7.
     }
-    DW_CHECK(start.is_trusted() || is_everyone(config, outcome.present));  // Rule 5.
+    if (!start.is_trusted() && !is_everyone(config, outcome.present)) {
+      DW_CHECK(campaign_options_.may_lack_a_few && is_nearly_everyone(config, outcome.present));  // Rules 5 and 8.
+      spdlog::warn("The pool goes on without {}, which did not return after the outage",
+                   list_some(absent_members(config, outcome.present)));
+      context_.event("cold start without a few members");
+    }
   }
   finish(std::move(outcome));
 }
@@ -283,15 +302,18 @@ void Campaign::lose(const pb::Answers& answers, const Participants& present) {
     outcome.informant = id_of(node_status.server());
   }
   const pb::ClusterConfig& config = *metadata_.config();
-  for (const pb::MemberEntry& member : config.members()) {
-    if (has_vote(member) && !present.contains(id_of(member.server())))
-      outcome.blocked_reason.servers.push_back(member.server().name());
-  }
+  outcome.blocked_reason.servers = absent_members(config, present);
   const size_t here = count_voting(config) - outcome.blocked_reason.servers.size();
   if (is_majority(config, ids_of(present))) {
     context_.event("waited for servers after an outage");
     outcome.blocked_reason.why = why_in_doubt(config, present, outcome.blocked_reason.servers);
     outcome.blocked_reason.awaits_operator = true;
+    outcome.lacks_only_a_few = is_nearly_everyone(config, present);
+    if (outcome.lacks_only_a_few) {
+      outcome.blocked_reason.why += fmt::format(
+          ". So few are absent that the pool goes on by itself after {} s, if those that are back hold a whole step",
+          election::kWaitForTheLastFew.count());
+    }
   } else {
     context_.event("no majority");
     outcome.blocked_reason.why = fmt::format("no majority: {} of {} servers can take part", here, count_voting(config));

@@ -31,6 +31,8 @@ class PrepareSurvey {
   virtual void add_to(pb::Poll::Question& question) const = 0;
   // Takes the answers of a round that would win the campaign.
   virtual Next weigh(const pb::Poll::Question& question, const Participants& present) = 0;
+  // Once that is done: whether these servers could go on without the others.
+  virtual bool can_go_on(const Participants& present) const = 0;
 };
 
 class Campaign {
@@ -41,6 +43,7 @@ class Campaign {
     std::optional<pb::TrustOrder> trust;  // The operator's word that any majority will do.
     bool cpu_probes = false;              // The first prepare round has every server measure its speed.
     bool may_be_put_off = false;          // By a server that has far more commits.
+    bool may_lack_a_few = false;          // The pool has waited long enough for them (rule 8 of quorum.h).
     Epoch above;                          // The latest that anyone is known to have promised.
     std::set<ServerId> newcomers;         // Not enrolled yet, but sighted.
     std::set<ServerId> suspected;
@@ -58,6 +61,7 @@ class Campaign {
     BlockedReason blocked_reason;
     bool yielded = false;  // Another has been asked to lead.
     bool is_put_off = false;
+    bool lacks_only_a_few = false;
     std::optional<pb::Contact> leader;
     ServerId informant = 0;  // Who has named that leader.
   };
@@ -75,6 +79,7 @@ class Campaign {
                               const Participants& willing);
   bool learn(const pb::Poll::Question& question, pb::Answers& answers);
   bool has_quorum(const Participants& present) const;
+  bool has_quorum_without_rule_8(const Participants& present) const;
   bool promises_stand_together(const Participants& present);
   void win(Participants present);
   void lose(const pb::Answers& answers, const Participants& present);

@@ -37,6 +37,23 @@ TEST(Vote, NeverFollowsTwoLeadersInOneEpochNorAnEarlierEpoch) {
   EXPECT_EQ(decide_vote(voter, question(pb::Poll::PREPARE, kLeader, 5)), Vote::refuse);
 }
 
+TEST(Vote, RejoinsItsRunningEpochOnceWithEachTerm) {
+  VoterState voter = working_in_epoch_5();
+  voter.term = 2;
+  const auto welcome = [&](uint64_t count, uint32_t take) {
+    pb::Poll::Question asked = question(pb::Poll::PREPARE, kLeader, count);
+    asked.set_take(take);
+    return decide_vote(voter, asked);
+  };
+  EXPECT_EQ(welcome(5, 2), Vote::confirm);
+  EXPECT_EQ(welcome(5, 3), Vote::promise);
+  voter.following.reset();
+  EXPECT_EQ(welcome(5, 2), Vote::refuse);
+  voter.term.reset();  // It has restarted.
+  EXPECT_EQ(welcome(5, 2), Vote::promise);
+  EXPECT_EQ(welcome(4, 9), Vote::refuse);
+}
+
 TEST(Vote, LeavesAWorkingEpochOnlyForItsOwnLeaderOrTheWinnerOfAPreVote) {
   const VoterState voter = working_in_epoch_5();
   EXPECT_EQ(decide_vote(voter, question(pb::Poll::PREPARE, kLeader, 6)), Vote::promise);

@@ -86,14 +86,21 @@ void LogReplicator::enrol_participant(ServerId server) {
   amend();
   if (!is_new) return;
   if (has_vote(*member)) member->set_state(pb::MemberEntry::JOINING);
-  member->set_taken_in_epoch(draft_.epoch());
+  note_taken_in(*member);
+}
+
+// A process counts from its first append, which may be the one that is being issued.
+void LogReplicator::note_taken_in(pb::MemberEntry& member) const {
+  member.set_taken_in_epoch(draft_.epoch());
+  const auto first = caught_up_.find(id_of(member.server()));
+  member.set_taken_in_revision(first == caught_up_.end() ? draft_.revision() + 1 : first->second);
 }
 
 void LogReplicator::enrol_participants(const std::set<ServerId>& tree) {
   std::vector<ServerId> due;
   std::vector<const pb::NodeStatus*> newcomers;
   for (const ServerId id : tree) {
-    if (!participants_.contains(id)) continue;  // It has been released, and is only in the trees of earlier steps.
+    if (!participants_.contains(id)) continue;  // Only a participant can describe itself.
     const bool is_new = !find_member(draft_, id);
     // A member that is no witness yet counts against rule 5. With several, the leader's crash would stop the pool.
     if (is_new && !participants_.at(id).server().is_guest() && !committed_plan_->parents.contains(id)) {
@@ -162,9 +169,27 @@ bool LogReplicator::is_tree_growing() const {
   return in_flight_ && committed_plan_ && std::ranges::any_of(in_flight_->plan->parents, is_new);
 }
 
-bool LogReplicator::may_release(ServerId server) const {
-  return has_caught_up(server) && committed_plan_ &&
-         may_leave_tree(draft_, ids_of(participants_), ids_of(committed_plan_->parents), server);
+bool LogReplicator::may_drop(const std::set<ServerId>& servers) const {
+  return committed_version() &&
+         may_leave_tree(draft_, ids_of(participants_), ids_of(committed_plan_->parents), servers);
+}
+
+void LogReplicator::drop(const std::set<ServerId>& servers, const std::map<Step, std::shared_ptr<const Plan>>& plans) {
+  for (const ServerId server : servers) {
+    caught_up_.erase(server);
+    enrolled_.erase(server);
+  }
+  committed_plan_ = plans.at(committed_versions_.at(run_).step);
+  tree_plan_ = plans.at(tree_step_);
+  is_drop_pending_ = true;
+  DW_CHECK(is_majority(draft_, ids_of(committed_plan_->parents)));  // Rule 6 of quorum.h.
+  // Word of the last commit may have been lost with a relay, and the next append implies it.
+  if (!in_flight_) return schedule();
+  context_.event("append sent again");
+  pb::Append& append = *in_flight_->message.mutable_append();
+  in_flight_->plan = plans.at({append.step()});
+  append.clear_excused();  // Rule 3: the dropped may have been among the majority that had to sync.
+  handlers_.announce(in_flight_->message);
 }
 
 void LogReplicator::schedule() {
@@ -206,11 +231,11 @@ std::set<uint64_t> LogReplicator::catch_up_newcomers(const std::set<ServerId>& t
   std::map<RunId, uint64_t> lacking;
   std::map<RunId, uint64_t> tails;
   for (const ServerId id : tree) {
-    if (!caught_up_.insert(id).second) continue;
+    if (!caught_up_.try_emplace(id, draft_.revision() + 1).second) continue;
     amended_ = true;
     const pb::NodeStatus& status = participants_.at(id);
     pb::MemberEntry* member = find_member(draft_, id);
-    if (member && (!status.caught_up() || is_replaced(draft_, status))) member->set_taken_in_epoch(draft_.epoch());
+    if (member && (!status.caught_up() || is_replaced(draft_, status))) note_taken_in(*member);
     std::erase_if(blocks, [&](uint64_t block) { return !std::ranges::binary_search(status.run_blocks(), block); });
     const MetadataLog::HistoryEnds& ends = status.history_ends();
     for (const pb::Run& run : draft_.runs()) {
@@ -307,6 +332,7 @@ void LogReplicator::issue() {
   in_flight_->history_ends = history_ends(append, draft_);
   in_flight_->amends = append.has_config();
   in_flight_->waiters = std::exchange(waiters_, {});
+  in_flight_->message = message;
   due_ = number_ == 1;
   handlers_.announce(std::move(message));
 }
@@ -322,6 +348,7 @@ void LogReplicator::acked(uint64_t number) {
   committed_versions_ = committed.stored;
   std::erase_if(committed_versions_, [&](const auto& entry) { return !stored_.contains(entry.first); });
   committed_plan_ = committed.plan;
+  is_drop_pending_ = false;
   committed_ends_ = committed.history_ends;
   pb::Message message;
   message.set_committed(number);

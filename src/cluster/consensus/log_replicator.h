@@ -75,8 +75,12 @@ class LogReplicator {
   // Whether the append under way goes to a server that the committed plan lacks.
   bool is_tree_growing() const;
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
-  // Whether the server may be taken out of the participants while the epoch goes on.
-  bool may_release(ServerId server) const;
+  // Whether the trees may lose these servers at once, even with an append in flight.
+  bool may_drop(const std::set<ServerId>& servers) const;
+  // Goes on with the trees of these mended plans, and sends the append in flight again.
+  void drop(const std::set<ServerId>& servers, const std::map<Step, std::shared_ptr<const Plan>>& plans);
+  // Whether servers have been dropped since the last commit, so that some who stay may not know of it yet.
+  bool is_drop_pending() const { return is_drop_pending_; }
   // Whether the next append will go to this server.
   bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
   bool is_appending() const { return in_flight_.has_value(); }
@@ -94,6 +98,7 @@ class LogReplicator {
   void update_membership(const std::set<ServerId>& tree);
   void enrol_participants(const std::set<ServerId>& tree);
   void enrol_participant(ServerId server);
+  void note_taken_in(pb::MemberEntry& member) const;
   std::set<uint64_t> catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
   void add_steps(pb::Append& append);
 
@@ -108,6 +113,7 @@ class LogReplicator {
   bool amended_ = true;
   bool retention_changed_ = false;
   bool due_ = false;
+  bool is_drop_pending_ = false;
   bool refuses_steps_ = false;
   std::optional<Instant> waiting_since_;  // Of the first step that has not asked for an append.
   std::vector<Task> waiters_;
@@ -117,8 +123,9 @@ class LogReplicator {
   Step tree_step_;
   std::shared_ptr<const Plan> tree_plan_;
   std::map<RunId, Version> stored_;
-  std::set<ServerId> caught_up_;  // Have been sent the cluster configuration and the commits that they lacked.
-  std::set<ServerId> enrolled_;   // Are in the draft as they describe themselves.
+  // Have been sent the cluster configuration, in this revision, and the commits that they lacked.
+  std::map<ServerId, uint64_t> caught_up_;
+  std::set<ServerId> enrolled_;  // Are in the draft as they describe themselves.
 
   struct InFlight {
     std::map<RunId, Version> stored;
@@ -126,6 +133,7 @@ class LogReplicator {
     std::vector<Task> waiters;
     std::map<RunId, Step> history_ends;
     bool amends = false;
+    pb::Message message;
   };
   uint64_t number_ = 0;
   int64_t issued_on_ = 0;  // The date of the last append, by this server's clock.

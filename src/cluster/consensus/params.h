@@ -1,6 +1,7 @@
 // The tuned constants of elections and of joining, with where each came from. Times are in suspicion timeouts.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -44,6 +45,10 @@ constexpr double kEpochsPerSecond = 16;
 constexpr uint64_t kEpochsSkippedOnTrust = 1 << 14;
 // The operator's word lapses if the server has not begun to act on it within this long.
 constexpr int kTrustTimeouts = 8;
+// After an outage, the last few members have this long to follow the rest. Safety does not rest on it, but with them
+// the pool assumes less about old disks, and may have less to recompute. Servers' boots differ by about as much.
+constexpr std::chrono::seconds kWaitForTheLastFew(60);
+
 // A leader calls one absent member this often. It takes turns among the oldest few, who are in every old membership.
 constexpr int kTimeoutsPerRollCall = 2;
 constexpr size_t kCalledMembers = 3;

@@ -67,14 +67,15 @@ bool knows_everything(const pb::ClusterConfig& config, const Participants& prese
 }
 
 bool may_leave_tree(const pb::ClusterConfig& config, const std::set<ServerId>& tree, std::set<ServerId> confirmed,
-                    ServerId server) {
-  std::erase_if(confirmed, [&](ServerId id) { return id == server || !tree.contains(id); });
+                    const std::set<ServerId>& servers) {
+  std::erase_if(confirmed, [&](ServerId id) { return servers.contains(id) || !tree.contains(id); });
   return is_majority(config, confirmed);
 }
 
 bool is_replaced(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
   const pb::MemberEntry* member = find_member(config, id_of(status.server()));
-  return member && status.committed_epoch() < member->taken_in_epoch();
+  return member && ConfigVersion(status.committed_epoch(), status.committed_revision()) <
+                       ConfigVersion(member->taken_in_epoch(), member->taken_in_revision());
 }
 
 bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& present) {
@@ -98,6 +99,31 @@ bool is_everyone(const pb::ClusterConfig& config, const Participants& present) {
     return !has_vote(member) || (found != present.end() && doubt_about(config, found->second).empty());
   };
   return std::ranges::all_of(config.members(), is_here) && !has_lost_a_majority(config, present);
+}
+
+bool is_nearly_everyone(const pb::ClusterConfig& config, const Participants& present) {
+  constexpr size_t kMembersForEachAbsent = 20;
+  std::map<ServerId, std::string> labs;
+  for (const pb::MemberEntry& member : config.members()) {
+    const auto found = present.find(id_of(member.server()));
+    if (has_vote(member) && found != present.end() && !doubt_about(config, found->second).empty()) return false;
+    labs[id_of(member.server())] = member.server().lab();
+  }
+  return before_and_after(config, [&](const std::vector<ServerId>& members) {
+    size_t absent = 0;
+    size_t emptied = 0;
+    size_t largest_lab = 0;  // One backup may hold the disks of a whole lab.
+    std::map<std::string, size_t> lab_sizes;
+    for (const ServerId id : members) {
+      if (!present.contains(id)) {
+        ++absent;
+      } else if (!present.at(id).informed()) {
+        ++emptied;
+      }
+      largest_lab = std::max(largest_lab, ++lab_sizes[labs.at(id)]);
+    }
+    return absent <= members.size() / kMembersForEachAbsent && 2 * (absent + emptied + largest_lab) <= members.size();
+  });
 }
 
 std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& status) {

@@ -56,9 +56,37 @@ class QuorumTest : public testing::Test {
 // Otherwise c, d and e may have elected another leader, and d may have forgotten that with its disk.
 TEST_F(QuorumTest, ANewcomerCannotStandInForALeavingServerUntilBothHaveAcknowledgedOneAppend) {
   const std::set<ServerId> opening = ids_of(servers("abc", "")), with_newcomer = ids_of(servers("abc", "d"));
-  EXPECT_FALSE(may_leave_tree(config_, with_newcomer, opening, server_id("c")));
-  EXPECT_TRUE(may_leave_tree(config_, with_newcomer, with_newcomer, server_id("c")));
-  EXPECT_FALSE(may_leave_tree(config_, ids_of(servers("abd", "")), with_newcomer, server_id("b")));
+  EXPECT_FALSE(may_leave_tree(config_, with_newcomer, opening, {server_id("c")}));
+  EXPECT_TRUE(may_leave_tree(config_, with_newcomer, with_newcomer, {server_id("c")}));
+  EXPECT_FALSE(may_leave_tree(config_, ids_of(servers("abd", "")), with_newcomer, {server_id("b")}));
+}
+
+TEST_F(QuorumTest, AProcessIsReplacedByOneThatItsOwnEpochHasTakenInLater) {
+  config_.set_revision(4);
+  const pb::NodeStatus dropped = having_committed('a', config_);
+  config_.set_revision(5);
+  config_.mutable_members(0)->set_taken_in_epoch(config_.epoch());
+  config_.mutable_members(0)->set_taken_in_revision(5);
+  EXPECT_TRUE(is_replaced(config_, dropped));
+  EXPECT_FALSE(is_replaced(config_, having_committed('a', config_)));
+}
+
+TEST_F(QuorumTest, ATwentiethMayBeAbsentUnlessItMakesAMajorityWithALabAndTheEmptyDisks) {
+  EXPECT_FALSE(is_nearly_everyone(config_, servers("", "abcd")));
+  for (const char name : std::string("fghijklmnopqrst"))
+    *config_.add_members()->mutable_server() = restarted(name).server();
+  Participants present = servers("", "bcdefghijklmnopqrst");
+  EXPECT_TRUE(is_nearly_everyone(config_, present));
+  EXPECT_FALSE(is_nearly_everyone(config_, servers("", "cdefghijklmnopqrst")));
+
+  for (int i = 0; i < 9; ++i) config_.mutable_members(i)->mutable_server()->set_lab("large");
+  EXPECT_TRUE(is_nearly_everyone(config_, present));
+  present.at(server_id("t")).set_informed(false);
+  EXPECT_FALSE(is_nearly_everyone(config_, present));
+
+  present.at(server_id("t")).set_informed(true);
+  present.at(server_id("t")).add_unlisted_seeds("z");
+  EXPECT_FALSE(is_nearly_everyone(config_, present));
 }
 
 TEST_F(QuorumTest, ARestartedServerProvesNothingInAnyLabUnlessEveryMemberIsPresent) {

@@ -13,7 +13,12 @@ Vote decide_vote(const VoterState& voter, const pb::Poll::Question& question) {
   if (question.kind() == pb::Poll::PRE_VOTE) {
     return voter.live_leader == 0 || voter.live_leader == candidate ? Vote::grant_pre_vote : Vote::refuse;
   }
-  if (following && following->epoch == epoch && following->leader == candidate) return Vote::confirm;
+  // Only an epoch's own leader takes servers in while it runs. A term is used once, since its messages are numbered.
+  const bool rejoins = question.kind() == pb::Poll::PREPARE && question.has_take() && epoch == voter.promised &&
+                       voter.term < question.take();
+  const bool follows_it = following && following->epoch == epoch && following->leader == candidate;
+  if (rejoins && (follows_it || !following)) return Vote::promise;
+  if (follows_it) return Vote::confirm;
   if (question.kind() != pb::Poll::PREPARE || epoch <= voter.promised) return Vote::refuse;
 
   // A deposed leader that wakes up must not take servers from a working epoch. A candidate that has just won a pre-vote

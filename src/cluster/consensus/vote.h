@@ -1,5 +1,5 @@
 // The rule by which a server answers an election. It is pure, and holds the whole of a voter's part in safety: a server
-// follows only an epoch that is later than all that it has promised, and so never two leaders in one epoch. The caller
+// follows no epoch that is earlier than one that it has promised, and never two leaders in one epoch. The caller
 // must have the promise on its disk before it answers. This is rule 1 of consensus/quorum.h.
 //
 // The candidate's part is in consensus/campaign.h, and the rule for a quorum in consensus/quorum.h. Nothing else
@@ -25,14 +25,15 @@ struct VoterState {
   Epoch promised;
   Epoch ceiling;  // It promises nothing later than this (epoch_limiter.h).
   std::optional<Following> following;
-  ServerId live_leader = 0;  // The leader that it believes to be alive, or 0.
+  std::optional<uint32_t> term;  // With which this process has followed the promised epoch, if it has.
+  ServerId live_leader = 0;      // The leader that it believes to be alive, or 0.
 };
 
 enum class Vote {
   refuse,
   grant_pre_vote,  // It would follow the candidate. This binds it to nothing.
   confirm,         // It follows that leader in that epoch already.
-  promise,         // It leaves its epoch, and follows the candidate in the new one.
+  promise,         // It leaves its epoch, and follows the candidate in a new one, or with a new term.
   too_far_ahead,   // It refuses, and promises its ceiling, so that it catches up if the epoch is genuine.
 };
 

@@ -83,7 +83,8 @@ bool Voter::cast_vote(const pb::Poll::Question& question, const Polls::Asking& a
                    .promised = metadata_.promised(),
                    .ceiling = metadata_.epoch_ceiling(),
                    .following = host_.following(),
-                   .live_leader = leader()};
+                   .live_leader = host_.is_orphaned() ? 0 : leader()};
+  if (promise_ && promise_->epoch == voter.promised) voter.term = promise_->term;
   switch (decide_vote(voter, question)) {
     case Vote::refuse:
       return false;
@@ -113,11 +114,11 @@ bool Voter::cast_vote(const pb::Poll::Question& question, const Polls::Asking& a
 }
 
 void Voter::promise(const pb::Poll::Question& question) {
-  DW_CHECK(Epoch{question.epoch()} > metadata_.promised());  // Rule 1, which `decide_vote` has applied.
+  DW_CHECK(Epoch{question.epoch()} >= metadata_.promised());  // Rule 1, which `decide_vote` has applied.
   const ServerId leader = question.origin().server();
   metadata_.promise({question.epoch()});
-  host_.follow(leader, {question.epoch()});
-  promise_ = Promise{.leader = question.origin()};
+  host_.follow(leader, {question.epoch()}, question.take());
+  promise_ = Promise{.leader = question.origin(), .epoch = {question.epoch()}, .term = question.take()};
   context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
 }
 

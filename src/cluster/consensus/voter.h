@@ -15,6 +15,8 @@ class VoterHost {
  public:
   virtual bool is_follower() const = 0;
   virtual bool can_take_part() const = 0;
+  // Its parent in the relay tree has failed, and it waits to be given another.
+  virtual bool is_orphaned() const = 0;
   virtual bool is_known_peer(ServerId server) const = 0;
   virtual std::optional<VoterState::Following> following() const = 0;
   virtual pb::NodeStatus describe_self(const pb::Poll::Question& question, bool willing) const = 0;
@@ -24,7 +26,7 @@ class VoterHost {
   // This server has granted another's pre-vote.
   virtual void candidate_heard(const pb::Poll::Question& question, bool vouched) = 0;
   // It has promised the epoch, and must leave the last one.
-  virtual void follow(ServerId leader, Epoch epoch) = 0;
+  virtual void follow(ServerId leader, Epoch epoch, uint32_t term) = 0;
   // It has said yes in a prepare round, perhaps not for the first time.
   virtual void prepared(const pb::Poll::Question& question) = 0;
 
@@ -39,6 +41,8 @@ class Voter {
   struct Promise {
     pb::Contact leader;
     Instant last_asked{};
+    Epoch epoch;
+    uint32_t term = 0;
   };
 
   Voter(Context& context, MetadataLog& metadata, VoterHost& host)

@@ -145,15 +145,17 @@ bool Dismissals::may_go(ServerId server) const {
   if (!departures_.is_free(server) || lead_.participant(server) || !plan || plan->parents.contains(server))
     return false;
   // Its copies are not needed once a step has been stored without it. But while the newest step of any run is being
-  // recomputed, it may have one of the two.
+  // recomputed or sent to new holders, it may have one of the two.
   if (lead_.coordinator() && !replicator.committed_version()) return false;
-  const auto recomputes_newest = [&](const auto& entry) {
+  if (replicator.is_drop_pending()) return false;  // It would close the epoch for those who think it their parent.
+  const auto lacks_copies_of_newest = [&](const auto& entry) {
     const pb::Run* run = find_run(lead_.config(), entry.first);
     const StepCoordinator* coordinator = lead_.coordinator_of(entry.first);
-    return coordinator && coordinator->replaying() && (coordinator == lead_.coordinator() || (run && !run->hidden()));
+    return coordinator && (coordinator->replaying() || coordinator->awaits_fills()) &&
+           (coordinator == lead_.coordinator() || (run && !run->hidden()));
   };
   const bool may_have_newest =
-      departures_.is_removal(server) && std::ranges::any_of(lead_.epoch()->stints, recomputes_newest);
+      departures_.is_removal(server) && std::ranges::any_of(lead_.epoch()->stints, lacks_copies_of_newest);
   return !may_have_newest || departures_.is_forced(server);
 }
 

@@ -17,6 +17,7 @@ struct EpochContext {
   std::function<void(const std::exception_ptr&)> fail;
 
   std::map<Step, SharedLayout> layouts;  // Of the steps that are under way, without gaps.
+  uint32_t take = 0;                     // See pb::Takeover.
 
   bool is_side_run() const { return stint != 0; }
   SharedLayout layout(Step step) const {
@@ -27,6 +28,7 @@ struct EpochContext {
   pb::Message message() const {
     pb::Message blank;
     blank.set_stint(stint);
+    blank.set_take(take);
     return blank;
   }
 };

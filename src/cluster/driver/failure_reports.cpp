@@ -33,7 +33,8 @@ void FailureReports::mention_overdue(uint32_t stint, Step step) {
 
 void FailureReports::report_delays(const pb::Delays& delays) {
   const auto is_empty = [](const pb::Delays& each) { return each.slow().empty() && each.silent().empty(); };
-  const bool is_urgent = last_delays_.silent().empty() && !delays.silent().empty();
+  const bool is_urgent =
+      (last_delays_.silent().empty() || last_delays_.take() != delays.take()) && !delays.silent().empty();
   if ((is_empty(delays) && is_empty(last_delays_)) || (context_.now() < delays_due_ && !is_urgent)) return;
   last_delays_ = delays;
   delays_due_ = context_.now() + times(health::kReportEvery, context_.suspicion_timeout);

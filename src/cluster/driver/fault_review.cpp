@@ -52,6 +52,7 @@ void FaultReview::take(const net::Path& path, pb::Delays delays) {
                  lead_.participant(from)->server().name());
     return context_.event("server spared for its slow link");
   }
+  if (delays.take() != lead_.epoch()->take) return;  // A server that has been dropped since may be the cause.
   const auto is_irrelevant = [&](ServerId id) { return id == from || !lead_.participant(id); };
   const auto is_no_evidence = [&](ServerId id) { return is_irrelevant(id) || lacks_cpu(id) || lacks_cpu(from); };
   auto& slow = *delays.mutable_slow();
@@ -59,10 +60,12 @@ void FaultReview::take(const net::Path& path, pb::Delays delays) {
   auto& silent = *delays.mutable_silent();
   silent.erase(std::remove_if(silent.begin(), silent.end(), [&](auto& each) { return is_irrelevant(each.server()); }),
                silent.end());
-  if (const auto verdict = health_.take_report(from, delays)) {
-    lead_.reopen(fmt::format("{}, as reported by {}", verdict->why, describe(lead_.config(), path)),
-                 verdict->suspected);
-  }
+  if (const auto verdict = health_.take_report(from, delays))
+    carry_out(*verdict, fmt::format("{}, as reported by {}", verdict->why, describe(lead_.config(), path)));
+}
+
+void FaultReview::carry_out(const HealthMonitor::Verdict& verdict, const std::string& why) {
+  verdict.is_whole_fault ? lead_.do_without(verdict.suspected, why) : lead_.reopen(why, verdict.suspected);
 }
 
 // A server that has just lost much of its CPU time is slow to handle messages, until the balancer has relieved it.

@@ -31,6 +31,7 @@ class FaultReview {
   void review_stragglers();
 
  private:
+  void carry_out(const HealthMonitor::Verdict& verdict, const std::string& why);
   void review_block(ServerId server, const pb::Delays& report);
   StepPace pace_of(const Stint& stint) const;  // It needs a coordinator.
   bool holds_for_a_pace_setter(const std::function<bool(const Stint&)>& holds) const;

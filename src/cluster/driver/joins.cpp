@@ -72,8 +72,10 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
     const bool restarted = lead_.participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
     if (restarted || promised > lead_.number() || (promised == lead_.number() && join_request.orphaned())) {
-      lead_.reopen(
-          fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(lead_.config(), path)));
+      const std::string why =
+          fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(lead_.config(), path));
+      // A process that leaves the epoch takes all that are beneath it along.
+      restarted ? lead_.do_without({from}, why) : lead_.reopen(why);
     }
   } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
@@ -148,16 +150,16 @@ void Joins::welcome() {
   std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
   if (leader_epoch.welcoming || pending_joins_.empty() || !lead_.stepping()) return;
   for (const ServerId id : pending_joins_) {
-    leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
     leader_epoch.winding_down |= has_failed_audit(lead_.config(), id);
   }
   if (leader_epoch.winding_down) return;
 
   leader_epoch.welcoming = true;
   pb::Poll::Question question = question_from(context_, metadata_, pb::Poll::PREPARE, lead_.number());
+  question.set_take(leader_epoch.take);
   state_tails(question, *metadata_.config(), metadata_.histories());
-  const auto done = leader_epoch.lifetime.guard(
-      [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
+  const auto done = leader_epoch.lifetime.guard([this, asked = pending_joins_, term = question.take()](
+                                                    const pb::Answers& answers) { take_in(asked, term, answers); });
   PollTargets targets;
   for (const ServerId id : pending_joins_) targets[id].contact = polls_.target_for(id).contact;
   polls_.ask(question, targets, done);
@@ -217,7 +219,7 @@ void Joins::climb_toward(const net::Path& path, const pb::NodeStatus& node_statu
                            describe(lead_.config(), path)));
 }
 
-void Joins::take_in(const std::set<ServerId>& asked, const pb::Answers& answers) {
+void Joins::take_in(const std::set<ServerId>& asked, uint32_t term, const pb::Answers& answers) {
   LeaderEpoch& leader_epoch = *lead_.epoch();
   leader_epoch.welcoming = false;
   for (const ServerId id : asked) pending_joins_.erase(id);
@@ -231,10 +233,11 @@ void Joins::take_in(const std::set<ServerId>& asked, const pb::Answers& answers)
   }
   for (auto& [id, node_status] : willing_servers(context_, member_rules(), lead_.config(), answers)) {
     if (lacks_pieces(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
-    if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
+    if (!asked.contains(id) || leader_epoch.participants.contains(id)) continue;
     spdlog::info("{} joins the running epoch", node_status.server().name());
     context_.event("server joined without a pause");
     health_.add(node_status.server());
+    leader_epoch.terms[id] = term;
     leader_epoch.participants[id] = std::move(node_status);
   }
   note_newcomers();

@@ -57,7 +57,7 @@ class Joins {
   bool may_join(ServerId server) const;
   bool would_outvote(const pb::NodeStatus& node_status);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
-  void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
+  void take_in(const std::set<ServerId>& asked, uint32_t term, const pb::Answers& answers);
   void tell_of_removal(const pb::NodeStatus& node_status);
   void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
 

@@ -39,12 +39,8 @@ bool Leadership::has_side_work(ServerId server) const {
 }
 
 const pb::NodeStatus* Leadership::participant(ServerId server) const {
-  if (const auto found = leader_epoch_->participants.find(server); found != leader_epoch_->participants.end())
-    return &found->second;
-  const auto released = leader_epoch_->released.find(server);
-  if (released == leader_epoch_->released.end()) return nullptr;
-  const std::optional<Version>& committed = leader_epoch_->replicator->committed_version();
-  return committed && committed->step > released->second.second ? nullptr : &released->second.first;
+  const auto found = leader_epoch_->participants.find(server);
+  return found == leader_epoch_->participants.end() ? nullptr : &found->second;
 }
 
 bool Leadership::stepping() const { return makes_new_steps(coordinator()) && !leader_epoch_->winding_down; }

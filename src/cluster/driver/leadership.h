@@ -26,6 +26,7 @@ struct Stint {
   std::shared_ptr<Planner> planner;
   Stragglers stragglers;
   std::set<ServerId> sole_holders;               // Of some slice of its start.
+  bool has_false_slices = false;                 // Some server has one under the name of a slice of its start.
   std::optional<uint32_t> number;                // See pb::Message. Absent until its start has been found.
   std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced, or without steps.
   std::unique_ptr<IdCheck> id_check;
@@ -38,10 +39,9 @@ struct LeaderEpoch {
 
   Session& session;  // The epoch ends before that is replaced.
   Participants participants;
-  std::set<ServerId> answered;  // The prepare round, even if they were then left out.
-  std::set<ServerId> seen;      // Everyone who has had a part in this epoch.
-  // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
-  std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
+  std::set<ServerId> answered;         // The prepare round, even if they were then left out.
+  uint32_t take = 0;                   // See pb::Takeover.
+  std::map<ServerId, uint32_t> terms;  // Of the participants that have joined the running epoch.
   std::optional<pb::ColdStart> cold_start;
   pb::TrustOrder trust;
   RunId run = 0;  // The one that was active when it opened.
@@ -93,6 +93,8 @@ class Leadership {
   virtual void begin_to_run(const Version& start, std::shared_ptr<const Plan> plan, const Task& coordinate) = 0;
   // Ends the epoch. The next prepare round does not wait for the `suspected`.
   virtual void reopen(const std::string& why, const std::set<ServerId>& suspected = {}) = 0;
+  // Drops these servers from the epoch if that can go on without them, and otherwise ends it.
+  virtual void do_without(const std::set<ServerId>& servers, const std::string& why) = 0;
   // Gives up the lead, and lets others have it for a while.
   virtual void retire() = 0;
 

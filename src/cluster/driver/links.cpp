@@ -7,11 +7,11 @@
 
 namespace driftwell {
 
-Links::Links(Context& context, Epoch epoch, Handler handler, Grace grace)
+Links::Links(Context& context, Epoch epoch, uint32_t term, Handler handler, Grace grace)
     : context_(context),
       handler_(std::move(handler)),
       grace_(std::move(grace)),
-      channel_(context.net.overlay, epoch.value, std::bind_front(&Links::deliver, this)) {
+      channel_(context.net.overlay, epoch.value, std::bind_front(&Links::deliver, this), term) {
   context_.net.overlay.take_usage();
   known_as_broken_ = context_.net.overlay.broken_links(health::kUnwatchedSilence * context_.suspicion_timeout);
 }
@@ -94,6 +94,14 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   for (const pb::Delays::Silent& silent : delays.silent()) slow.erase(silent.server());
   delays.mutable_slow()->Add(slow.begin(), slow.end());
   return delays;
+}
+
+void Links::forget(const std::set<ServerId>& servers) {
+  for (const ServerId server : servers) {
+    channel_.forget(server);
+    gone_.erase(server);
+  }
+  channel_.restart_silences();
 }
 
 bool Links::hangup(ServerId server) { return channel_.is_watched_and_heard(server) && gone_.insert(server).second; }

@@ -16,7 +16,7 @@ class Links {
   using Handler = std::function<void(ServerId from, pb::Message, SharedBytes payload)>;
   // How much of a peer's silence does not count. Without that it would be reported after `time_left`.
   using Grace = std::function<Duration(ServerId peer, Duration time_left)>;
-  Links(Context& context, Epoch epoch, Handler handler, Grace grace);
+  Links(Context& context, Epoch epoch, uint32_t term, Handler handler, Grace grace);
   Links(const Links&) = delete;
 
   // A `payload` travels beside the message, and is never copied.
@@ -27,6 +27,9 @@ class Links {
 
   // These are pinged all the time, and are reported after one suspicion timeout.
   void watch(const std::set<ServerId>& servers) { channel_.watch(servers); }
+  // These have been dropped from the epoch. The silence of others may have been their fault, and counts anew.
+  void forget(const std::set<ServerId>& servers);
+  void meet(const pb::Contact& contact) { channel_.meet(contact.server(), contact.term()); }
   // Returns the peers that keep this server waiting. While `steps_are_late`, it spends more pings on finding them.
   pb::Delays tick(bool was_paused, bool steps_are_late);
   // The peer's process may be gone. Returns whether the next tick will report it as silent.

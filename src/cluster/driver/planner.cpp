@@ -94,6 +94,12 @@ Planned whole_plan(Plan plan) {
 
 }  // namespace
 
+void describe_change(const Plan& before, const Plan& plan, pb::StepPlan& step_plan) {
+  *step_plan.mutable_plan() = plan_delta(before, plan);
+  step_plan.clear_drained_owners();
+  for (const ServerId owner : drained_owners_between(before, plan)) step_plan.add_drained_owners(owner);
+}
+
 Planned Planner::idle(const WorkerSet& worker_set, const Plan& previous) {
   return whole_plan(Balancer(BalanceMode::fixed, 0).revise(worker_set, {.parents = previous.parents}));
 }
@@ -184,9 +190,7 @@ Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> c
     return planned;
   }
   validate_transition(*current, plan);
-  *planned.step_plan.mutable_plan() = plan_delta(*current, plan);
-  for (const ServerId drained_owner : drained_owners_between(*current, plan))
-    planned.step_plan.add_drained_owners(drained_owner);
+  describe_change(*current, plan, planned.step_plan);
   planned.plan = std::make_shared<const Plan>(std::move(plan));
   return planned;
 }

@@ -39,6 +39,9 @@ struct Observation {
   pb::Report::Loads loads;
 };
 
+// Sets the plan and the drained owners of the message that takes the servers from one plan to the next.
+void describe_change(const Plan& before, const Plan& plan, pb::StepPlan& step_plan);
+
 class Planner {
  public:
   // See NodeOptions::particle_weight.

@@ -15,6 +15,7 @@ void Relay::receive(ServerId from, pb::Report report) {
   if (gathering_.size() >= kMaxOpenTopics || report.kind_case() == pb::Report::KIND_NOT_SET) {
     throw DataError("a stray report");
   }
+  if (report.take() != epoch_context_.take) return;  // A tally sums one take only.
   const Topic topic{Step{report.step()}, report.kind_case(), report.acked().number()};
   gathering_[topic][from] = std::move(report);
   try_to_merge(topic);

@@ -17,6 +17,8 @@ class Relay {
   // These throw DataError. A report may come before the plan of its step.
   void receive(ServerId from, pb::Report report);
   void plan_arrived(Step step);
+  // A new take has begun, in which all report again.
+  void forget_reports() { gathering_.clear(); }
 
  private:
   using Topic = std::tuple<Step, pb::Report::KindCase, uint64_t>;  // The last is the number of an append.

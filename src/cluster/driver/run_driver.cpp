@@ -176,7 +176,11 @@ void RunDriver::plan(const RecoveryPoint& point) {
     if (--*awaited == 0) announce(point, start, std::move(*planned));
   });
   stint().planner = planner_;
-  if (point.found) stint().sole_holders = sole_holders_of(*point.found);
+  if (point.found) {
+    stint().sole_holders = sole_holders_of(*point.found);
+    stint().has_false_slices =
+        std::ranges::any_of(point.found->slices, [](const FoundSlice& slice) { return !slice.unable.empty(); });
+  }
   if (!is_active()) {
     if (std::string lack = parts_.workers.choose_panel(run()); !lack.empty())
       return set_back({Setback::Kind::final, std::move(lack)});
@@ -223,12 +227,12 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
 
   const auto coordinate = [&] {
     if (!point.steps) return;
-    const auto next_worker_set = [this](const Plan& current) {
-      return is_active() ? parts_.workers.next_worker_set(current) : recent_worker_set();
+    const auto next_worker_set = [this] {
+      return is_active() ? parts_.workers.next_worker_set() : recent_worker_set();
     };
     stint().coordinator = std::make_unique<StepCoordinator>(
-        StepCoordinator::Parts{context_, parts_.metadata, session, lead_.replicator(), lead_.participants(), planner_,
-                               next_worker_set, last_plan_, *stint().number},
+        StepCoordinator::Parts{context_, parts_.metadata, session, lead_.replicator(), lead_.participants(),
+                               lead_.epoch()->terms, planner_, next_worker_set, last_plan_, *stint().number},
         start, std::move(planned), point.adopted);
     if (point.found && run().model().empty() && !run().has_replay() && parts_.metadata.history(id_).empty())
       check_ids(*point.found);

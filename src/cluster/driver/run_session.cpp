@@ -18,11 +18,54 @@ bool is_first_plan(const pb::StepPlan& step_plan, ServerId server) {
   return step_plan.has_start() && (joins || step_plan.step() == step_plan.start().version().step());
 }
 
+struct MendedLayouts {
+  std::map<Step, SharedLayout> layouts;  // Of the plans that have this server, and that it is not done with.
+  std::set<ServerId> servers;            // Of all plans.
+  std::vector<ServerId> children;        // In any of them.
+};
+
+MendedLayouts mended_layouts(const pb::Takeover& takeover, ServerId self, const std::map<Step, SharedLayout>& known) {
+  MendedLayouts mended;
+  std::set<ServerId> children;
+  std::shared_ptr<const Plan> plan;
+  for (int i = 0; i < takeover.plans_size(); ++i) {
+    const pb::StepPlan& step_plan = takeover.plans(i);
+    const Step step{step_plan.step()};
+    if (step != Step{takeover.plans(0).step()} + i) throw DataError("the plans of a takeover have a gap");
+    plan = share_plan(plan, step_plan.plan());
+    for (const auto& [server, parent] : plan->parents) {
+      mended.servers.insert(server);
+      if (parent == self) children.insert(server);
+    }
+    if (!plan->parents.contains(self) || (!known.empty() && step < known.begin()->first)) continue;
+    const std::set<ServerId> drained_owners(step_plan.drained_owners().begin(), step_plan.drained_owners().end());
+    mended.layouts[step] = std::make_shared<const Layout>(plan, self, drained_owners);
+  }
+  const auto& layouts = mended.layouts;
+  if (layouts.empty() || layouts.begin()->first + (layouts.size() - 1) != layouts.rbegin()->first ||
+      (!known.empty() && !layouts.contains(known.rbegin()->first))) {
+    throw DataError("a takeover does not fit the plans that it mends");
+  }
+  mended.children.assign(children.begin(), children.end());
+  return mended;
+}
+
 }  // namespace
+
+bool RunSession::is_of_a_later_take(const pb::Message& message) const {
+  const bool begins_a_take =
+      message.has_takeover() || (layouts().empty() && is_first_plan(message.step_plan(), epoch_context_.context.self));
+  return message.take() > take() && !begins_a_take;
+}
 
 void RunSession::take(ServerId from, pb::Message message, SharedBytes payload) {
   switch (message.kind_case()) {
+    case pb::Message::kTakeover:
+      if (message.take() > take()) take_over(std::move(message));
+      return take_records();
     case pb::Message::kStepPlan:
+      if (message.take() < take()) return;  // The takeover has brought it.
+      epoch_context_.take = message.take();
       if (early_plans_.size() >= kMaxEarlyPlans) throw DataError("too many plans came out of turn");
       early_plans_[{message.step_plan().step()}] = std::move(*message.mutable_step_plan());
       take_plans();
@@ -31,12 +74,12 @@ void RunSession::take(ServerId from, pb::Message message, SharedBytes payload) {
       return relay_.receive(from, std::move(*message.mutable_report()));
     case pb::Message::kRecord:
       if (!payload) throw DataError("a record came without its payload");
-      early_records_.emplace_back(from, from_wire(message.record(), std::move(payload)));
-      trace_received(epoch_context_.context.self, from, early_records_.back().second);
+      early_records_.push_back({from, message.take(), from_wire(message.record(), std::move(payload))});
+      trace_received(epoch_context_.context.self, from, early_records_.back().record);
       return take_records();
     case pb::Message::kStep:
-      if (worker_) return worker_->runner().receive(from, std::move(*message.mutable_step()));
-      return void(early_work_.emplace_back(from, std::move(*message.mutable_step())));
+      if (worker_) return worker_->runner().receive(from, std::move(*message.mutable_step()), message.take());
+      return early_work_.push_back({from, message.take(), std::move(*message.mutable_step())});
     default:
       return;
   }
@@ -58,14 +101,15 @@ void RunSession::take_plans() {
 void RunSession::take_records() {
   if (closed_ || epoch_context_.layouts.empty()) return;
   const Version start = from_wire(start_.version());
-  for (auto& [from, record] : std::exchange(early_records_, {})) {
+  for (auto& [from, its_take, record] : std::exchange(early_records_, {})) {
     const Version& version = record.info.version;
     if (version.step > epoch_context_.layouts.rbegin()->first) {
-      early_records_.emplace_back(from, std::move(record));
+      early_records_.push_back({from, its_take, std::move(record)});
       continue;
     }
     const SharedLayout layout = epoch_context_.layout(version.step);
-    if (!layout) continue;  // The step is stored already.
+    if (!layout) continue;                                                     // The step is stored already.
+    if (its_take < take() && !layout->plan->parents.contains(from)) continue;  // Its sender has been dropped.
     const SlicePlan* slice = layout->find(record.info.slice);
     const Version planned = version.step == start.step ? start : Version{start.run, version.step, epoch_context_.epoch};
     // The step from which an epoch starts is not computed in it, so it has no changes.
@@ -98,9 +142,59 @@ void RunSession::take_plan(const pb::StepPlan& step_plan) {
 
   if (!before && start_.has_run()) begin(step_plan, layout);
   if (before && worker_) worker_->runner().add_plan(step_plan, layout);
-  if (slot_ && !same && epoch_context_.is_side_run())
-    slot_->has_work = std::ranges::count(plan->slices, context.self, &SlicePlan::owner) > 0;
+  take_early_work();
+  if (!same) note_work(*plan);
   relay_.plan_arrived(step);
+}
+
+void RunSession::note_work(const Plan& plan) {
+  if (slot_ && epoch_context_.is_side_run())
+    slot_->has_work = std::ranges::count(plan.slices, epoch_context_.context.self, &SlicePlan::owner) > 0;
+}
+
+// It may be the first that a newcomer hears of the epoch, if its plans were lost with a relay.
+void RunSession::take_over(pb::Message message) {
+  const Context& context = epoch_context_.context;
+  pb::Takeover& takeover = *message.mutable_takeover();
+  const SharedLayout before = layouts().empty() ? nullptr : layouts().rbegin()->second;
+  MendedLayouts mended = mended_layouts(takeover, context.self, layouts());
+  if (before && before->parent == 0) {
+    *takeover.mutable_plans(0)->mutable_start() = start_;
+    for (const auto& [server, contact] : contacts_) {
+      if (mended.servers.contains(server)) *takeover.mutable_plans(0)->add_contacts() = contact;
+    }
+  }
+  std::set<ServerId> dropped;
+  for (const auto& [step, layout] : std::exchange(epoch_context_.layouts, std::move(mended.layouts))) {
+    for (const auto& [server, parent] : layout->plan->parents) {
+      if (!mended.servers.contains(server)) dropped.insert(server);
+    }
+  }
+  epoch_context_.take = message.take();
+  early_plans_.clear();
+  relay_.forget_reports();
+  if (!epoch_context_.is_side_run()) epoch_context_.links.forget(dropped);
+
+  const pb::StepPlan& opening = takeover.plans(0);
+  contacts_.clear();
+  for (const pb::Contact& contact : opening.contacts()) contacts_[contact.server()] = contact;
+  if (!before) start_ = opening.start();
+  const Layout& newest = *layouts().rbegin()->second;
+  if (parts_.follow_plan && !parts_.follow_plan(opening, newest, before.get())) return;
+  epoch_context_.links.send(mended.children, Lane::step, message);
+  for (const auto& [step, layout] : layouts()) {
+    if (context.options.on_plan && !start_.run().has_replay() && step > Step{takeover.stored()})
+      context.options.on_plan({start_.version().run(), step, epoch_context_.epoch}, *layout->plan);
+  }
+  if (!before && start_.has_run()) {
+    const auto& [step, layout] = *layouts().begin();
+    pb::StepPlan first = takeover.plans(static_cast<int>(step.value - opening.step()));
+    *first.mutable_start() = start_;
+    begin(first, layout);
+  }
+  if (worker_) worker_->runner().take_over(takeover, layouts());
+  take_early_work();
+  note_work(*newest.plan);
 }
 
 void RunSession::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
@@ -115,7 +209,12 @@ void RunSession::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
                             parts_.straggler_detector,
                             std::bind_front(&RunSession::report, this)};
   worker_ = std::make_unique<Worker>(parts, step_plan, std::move(layout));
-  for (auto& [from, message] : std::exchange(early_work_, {})) worker_->runner().receive(from, std::move(message));
+}
+
+void RunSession::take_early_work() {
+  if (!worker_) return;
+  for (EarlyWork& work : std::exchange(early_work_, {}))
+    worker_->runner().receive(work.from, std::move(work.message), work.take);
 }
 
 // A child that was in the plan before gets the changes. One that is new gets everything.

@@ -26,7 +26,9 @@ class RunSession {
   RunSession(EpochContext epoch_context, Parts parts)
       : epoch_context_(std::move(epoch_context)), parts_(std::move(parts)), relay_(epoch_context_, parts_.top) {}
 
-  // Takes a plan, a report, a record or a message between workers. Throws DataError.
+  // Such a message must wait until this server has heard of that take.
+  bool is_of_a_later_take(const pb::Message& message) const;
+  // Takes a plan, a takeover, a report, a record or a message between workers. Throws DataError.
   void take(ServerId from, pb::Message message, SharedBytes payload);
   // Takes this server's own report to its place in the relay tree.
   void report(pb::Report report);
@@ -36,14 +38,30 @@ class RunSession {
   void close();
 
   const std::map<Step, SharedLayout>& layouts() const { return epoch_context_.layouts; }
+  uint32_t take() const { return epoch_context_.take; }
+  pb::Message message() const { return epoch_context_.message(); }
   SharedLayout layout(Step step) const { return epoch_context_.layout(step); }
   Worker* worker() const { return worker_.get(); }  // Null unless there is a run to compute.
 
  private:
+  struct EarlyWork {
+    ServerId from;
+    uint32_t take;
+    pb::StepMessage message;
+  };
+  struct EarlyRecord {
+    ServerId from;
+    uint32_t take;
+    SliceRecord record;
+  };
+
+  void take_over(pb::Message message);
+  void note_work(const Plan& plan);
   void take_plans();
   void take_records();
   void take_plan(const pb::StepPlan& step_plan);
   void begin(const pb::StepPlan& step_plan, SharedLayout layout);
+  void take_early_work();
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
 
   EpochContext epoch_context_;
@@ -55,8 +73,8 @@ class RunSession {
   pb::StepPlan::Start start_;
   std::map<ServerId, pb::Contact> contacts_;
   std::map<Step, pb::StepPlan> early_plans_;
-  std::vector<std::pair<ServerId, pb::StepMessage>> early_work_;  // What came before the first plan.
-  std::vector<std::pair<ServerId, SliceRecord>> early_records_;
+  std::vector<EarlyWork> early_work_;  // What came before the first plan.
+  std::vector<EarlyRecord> early_records_;
   bool closed_ = false;
   Lifetime lifetime_;
 };

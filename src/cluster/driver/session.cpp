@@ -43,12 +43,12 @@ std::vector<ServerId> own_backups(const Layout& layout) {
 
 }  // namespace
 
-Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
+Session::Session(Parts parts, Epoch epoch, uint32_t term, ServerId leader, Handlers handlers)
     : parts_(parts),
       leader_(leader),
       handlers_(std::move(handlers)),
       epoch_(epoch),
-      links_(parts.context, epoch, std::bind_front(&Session::dispatch, this),
+      links_(parts.context, epoch, term, std::bind_front(&Session::dispatch, this),
              std::bind_front(&Session::grace_for, this)),
       active_((stints_[0] = make_run_session(0)).get()),
       failure_reports_(parts.context, epoch, leader) {
@@ -117,15 +117,37 @@ void Session::announce(pb::Message message) {
   }));
 }
 
+// A message of a later take waits until this server has begun that take.
 void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) {
-  if (closed_) return;
-  if (message.has_append()) return take_append(from, std::move(*message.mutable_append()));
-  if (message.has_committed()) return mark_committed(message.committed(), true);
-  if (!accept("a plan", from, objection_to(message.step_plan().start()))) return;
-  if (message.has_record() && !message.record().has_parent()) patience_.note_whole_slice();
   // No stint begins until all of its servers know of it, so one that is not known has ended.
   const uint32_t stint = message.stint();
-  if (!stints_.contains(stint)) return;
+  if (closed_ || !stints_.contains(stint)) return;
+  if (stints_.at(stint)->is_of_a_later_take(message))
+    return void(of_later_takes_.emplace_back(Early{from, std::move(message), std::move(payload)}));
+  const uint32_t before = stints_.at(stint)->take();
+  take(from, std::move(message), std::move(payload));
+  if (!stints_.contains(stint) || stints_.at(stint)->take() == before) return;
+  if (stint == 0) {
+    opened_ = parts_.context.now();
+    orphaned_since_.reset();
+    owes_acknowledgement_ = false;  // The append comes again.
+  }
+  for (Early& early : std::exchange(of_later_takes_, {}))
+    dispatch(early.from, std::move(early.message), std::move(early.payload));
+}
+
+void Session::take(ServerId from, pb::Message message, SharedBytes payload) {
+  if (message.has_append()) {
+    if (message.take() == active_->take()) take_append(from, std::move(*message.mutable_append()));
+    return;
+  }
+  if (message.has_committed()) return mark_committed(message.committed(), true);
+  if (!accept("a plan", from, objection_to(message.step_plan().start()))) return;
+  for (const pb::StepPlan& step_plan : message.takeover().plans()) {
+    if (!accept("a plan", from, objection_to(step_plan.start()))) return;
+  }
+  if (message.has_record() && !message.record().has_parent()) patience_.note_whole_slice();
+  const uint32_t stint = message.stint();
   const bool is_of_epoch = stint == 0 && message.report().has_acked();
   try {
     stints_.at(stint)->take(from, std::move(message), std::move(payload));
@@ -147,7 +169,10 @@ bool Session::follow_plan(const pb::StepPlan& step_plan, const Layout& layout, c
   }
   parts_.context.set_suspicion_timeout_ms(step_plan.suspicion_timeout_ms());
   for (const pb::Commit& commit : step_plan.finished()) parts_.metadata.note_finished(commit);
-  for (const pb::Contact& contact : step_plan.contacts()) parts_.context.meet(contact);
+  for (const pb::Contact& contact : step_plan.contacts()) {
+    parts_.context.meet(contact);
+    links_.meet(contact);
+  }
   if (!before || before->plan->parents != layout.plan->parents) announce_active_servers(layout);
   if (before != &layout) watch_neighbours();
   if (before) return true;
@@ -213,8 +238,13 @@ void Session::take_append(ServerId from, pb::Append append) {
       Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
-  pb::Message message;
+  pb::Message message = active_->message();
   *message.mutable_append() = append;
+  if (uncommitted_ && uncommitted_->number() == append.number()) {  // It comes again, on a mended tree.
+    links_.send(layout->children, Lane::step, message);
+    owes_acknowledgement_ = true;
+    return acknowledge_once_synced();
+  }
   if (append.has_config()) parts_.backlog.fill_in(*append.mutable_config());
   const SharedConfig config = append.has_config() ? unabridged(append.config(), parts_.metadata.config()) : nullptr;
   // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
@@ -248,7 +278,7 @@ void Session::take_append(ServerId from, pb::Append append) {
     parts_.metadata.drop_given_up_commits(history_ends(append, *parts_.metadata.config()));
   }
 
-  pb::Report acked;
+  pb::Report& acked = acknowledgement_ = {};
   acked.set_step(append.step());
   acked.mutable_acked()->set_number(append.number());
   pb::DiskReport& disk = *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
@@ -258,13 +288,22 @@ void Session::take_append(ServerId from, pb::Append append) {
   const auto& on_config = parts_.context.options.on_appended_config;
   if (config && on_config) on_config(*config);
   uncommitted_ = std::move(append);
-  parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
+  owes_acknowledgement_ = !is_excused;
+  parts_.metadata.save(lifetime_.guard([this, number = acked.acked().number()] {
     handlers_.accepted();
-    if (!is_excused) active_->report(acked);
+    synced_ = number;
+    acknowledge_once_synced();
   }));
   if (!is_excused) return;
   parts_.context.event("acknowledged before syncing");
+  acked.set_take(active_->take());
   active_->report(acked);
+}
+
+void Session::acknowledge_once_synced() {
+  if (synced_ != acknowledgement_.acked().number() || !std::exchange(owes_acknowledgement_, false)) return;
+  acknowledgement_.set_take(active_->take());
+  active_->report(acknowledgement_);
 }
 
 void Session::follow_stints(const pb::Append& append) {
@@ -286,7 +325,7 @@ void Session::mark_committed(uint64_t number, bool pass_on) {
   const pb::Append append = *std::exchange(uncommitted_, std::nullopt);
   committed_plan_ = active_->layout({append.step()})->plan;
   if (pass_on) {
-    pb::Message message;
+    pb::Message message = active_->message();
     message.set_committed(number);
     links_.send(active_->layout({append.step()})->children, Lane::step, message);
   }
@@ -347,18 +386,28 @@ Duration Session::grace_for(ServerId peer, Duration time_left) {
 }
 
 void Session::report_delays(bool was_paused) {
-  const pb::Delays delays = links_.tick(was_paused, parts_.step_pace.is_late(parts_.context.now()));
+  const Instant now = parts_.context.now();
+  pb::Delays delays = links_.tick(was_paused, parts_.step_pace.is_late(now));
+  delays.set_take(active_->take());
   if (open()) failure_reports_.report_delays(delays);
-  for (const pb::Delays::Silent& silent : delays.silent()) close_if_parent(silent.server());
+  const std::optional<Instant> since = std::exchange(orphaned_since_, std::nullopt);
+  for (const pb::Delays::Silent& silent : delays.silent()) {
+    if (!is_parent(silent.server())) continue;
+    orphaned_since_ = since.value_or(now);
+    if (silent.server() == leader_ || now - *orphaned_since_ > parts_.context.suspicion_timeout) return close();
+  }
 }
 
 void Session::complain(pb::FailureReport failure_report) {
   if (!closed_) failure_reports_.make(std::move(failure_report));
 }
 
+bool Session::is_parent(ServerId server) const {
+  return std::ranges::any_of(active_->layouts(), [&](const auto& entry) { return entry.second->parent == server; });
+}
+
 void Session::close_if_parent(ServerId server) {
-  const auto is_under = [&](const auto& entry) { return entry.second->parent == server; };
-  if (std::any_of(active_->layouts().begin(), active_->layouts().end(), is_under)) close();
+  if (is_parent(server)) close();
 }
 
 void Session::close() {

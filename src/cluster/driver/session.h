@@ -35,13 +35,16 @@ class Session {
     OwnSpeed& own_speed;
     const PoolPace& step_pace;
   };
-  Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
+  // `term` is the take in which this server was asked to join, or 0 if the epoch was yet to open.
+  Session(Parts parts, Epoch epoch, uint32_t term, ServerId leader, Handlers handlers);
 
   Epoch epoch() const { return epoch_; }
   ServerId leader() const { return leader_; }
   // It is open from its first plan until the way to the leader is lost.
   bool open() const { return !closed_ && !active_->layouts().empty(); }
   bool closed() const { return closed_; }
+  // Its parent has failed. It closes unless a new take soon gives it another.
+  bool is_orphaned() const { return !closed_ && orphaned_since_; }
   // An append of this epoch has been committed, so its leader had a majority.
   bool confirmed() const { return confirmed_; }
   Instant last_heard() const;
@@ -71,17 +74,26 @@ class Session {
   bool has_slices_for(ServerId server) const;
 
  private:
+  struct Early {
+    ServerId from;
+    pb::Message message;
+    SharedBytes payload;
+  };
+
   void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
+  void take(ServerId from, pb::Message message, SharedBytes payload);
   std::unique_ptr<RunSession> make_run_session(uint32_t stint);
   bool follow_plan(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
   void follow_stints(const pb::Append& append);
   void take_append(ServerId from, pb::Append append);
+  void acknowledge_once_synced();
   // Unless `objection` is empty, this closes the session and returns false.
   bool accept(const char* what, ServerId from, const std::string& objection);
   std::string objection_to(const pb::StepPlan::Start& start) const;
   void mark_committed(uint64_t number, bool pass_on);
   void announce_active_servers(const Layout& layout);
   void watch_neighbours();
+  bool is_parent(ServerId server) const;
   bool has_left(ServerId server) const;
   Duration grace_for(ServerId peer, Duration time_left);
   void report_delays(bool was_paused);
@@ -99,7 +111,12 @@ class Session {
   FailureReports failure_reports_;
 
   BlockedReason blocked_reason_;
+  std::vector<Early> of_later_takes_;
   std::optional<pb::Append> uncommitted_;
+  pb::Report acknowledgement_;  // Of that append.
+  bool owes_acknowledgement_ = false;
+  uint64_t synced_ = 0;  // The number of the last append that is on the disk.
+  std::optional<Instant> orphaned_since_;
   std::shared_ptr<const Plan> committed_plan_;
   Instant opened_{};
   const uint64_t disputes_at_promise_ = parts_.metadata.disputes();

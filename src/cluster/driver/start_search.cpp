@@ -28,6 +28,10 @@ class StartSearch final : public PrepareSurvey {
     return question.deep() && turn_page(present) ? Next::ask_more : Next::done;
   }
 
+  bool can_go_on(const Participants& present) const override {
+    return has_newest_step(present) || newest_whole_version(sought(), metadata_.history(sought().id()), present);
+  }
+
  private:
   // A campaign may learn that another run is active.
   const pb::Run& sought() const { return side_run_ ? *side_run_ : active_run(*metadata_.config()); }

@@ -22,6 +22,23 @@ bool has_new_holder(const Plan& before, const Plan& after) {
   });
 }
 
+// Whether a step is computed by the same servers, with the same slices, after its plan and the one before are mended.
+bool has_same_workers(const Plan& old_before, const Plan& old, const Plan& before, const Plan& plan) {
+  return std::ranges::equal(old.slices, plan.slices, {}, &SlicePlan::owner, &SlicePlan::owner) &&
+         drained_owners_between(old_before, old) == drained_owners_between(before, plan);
+}
+
+void list_fills(const Plan& as_stored, const Plan& mended, pb::Takeover& takeover) {
+  for (size_t i = 0; i < mended.slices.size(); ++i) {
+    for (const ServerId backup : mended.slices[i].backups) {
+      if (holds(as_stored.slices[i], backup)) continue;
+      pb::StepPlan::Start::Fill& fill = *takeover.add_fills();
+      fill.set_slice(mended.slices[i].id);
+      fill.set_backup(backup);
+    }
+  }
+}
+
 }  // namespace
 
 void describe_epoch(const Participants& participants, const BlockedReason& blocked, const Plan& plan,
@@ -61,7 +78,7 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, st
       observed_(start.step),
       checked_(start.step),
       last_progress_(parts_.context.now()) {
-  plans_[start.step] = parts_.last_plan = latest_.plan;
+  plans_[start.step].plan = parts_.last_plan = latest_.plan;
   proceed();
 }
 
@@ -74,8 +91,8 @@ bool StepCoordinator::has_slices_for(ServerId server) const {
   const auto has_one = [&](const Plan& plan) {
     return std::ranges::any_of(plan.slices, [&](const SlicePlan& slice) { return holds(slice, server); });
   };
-  return has_one(*latest_.plan) ||
-         std::ranges::any_of(plans_, [&](const auto& entry) { return has_one(*entry.second); });
+  return has_one(*latest_.plan) || std::any_of(plans_.lower_bound(checked_), plans_.end(),
+                                               [&](const auto& entry) { return has_one(*entry.second.plan); });
 }
 
 bool StepCoordinator::wants_more_steps() const {
@@ -94,7 +111,7 @@ bool StepCoordinator::wants_more_steps() const {
 
 bool StepCoordinator::quiet() const {
   const std::optional<Version> committed = parts_.replicator.committed_version(start_.run);
-  return !planning_ && committed && committed->step == planned_;
+  return !planning_ && !awaits_fills_ && committed && committed->step == planned_;
 }
 
 bool StepCoordinator::has_gained_a_step() const {
@@ -114,6 +131,7 @@ void StepCoordinator::proceed() {
   const std::optional<Version> committed = parts_.replicator.committed_version(start_.run);
   if (fail_at_ && committed && committed->step + 1 >= fail_at_->first) fail(fail_at_->second);
 
+  if (committed) plans_.erase(plans_.begin(), plans_.lower_bound(committed->step));
   // A step is planned while the one before it runs, from the loads of the one before that.
   const Step next = planned_ + 1;
   if (planning_ || held_ || is_throttled_ || !wants_more_steps() || next > observed_ + 2) return;
@@ -124,13 +142,81 @@ void StepCoordinator::proceed() {
   const auto planned = std::make_shared<Planned>();
   parts_.context.attempt(
       Queue::plan,
-      [planned, planner = parts_.planner, worker_set = parts_.worker_set(*latest_.plan), current = latest_.plan,
+      [planned, planner = parts_.planner, worker_set = parts_.worker_set(), current = latest_.plan,
        observations = std::exchange(observations_, {}), previews = std::exchange(previews_, {})] {
         *planned = planner->next(worker_set, current, observations, previews);
       },
       lifetime_.guard([this, planned](const std::exception_ptr& failure) {
-        failure ? parts_.session.fail_in(parts_.stint, failure) : announce(std::move(*planned));
+        if (failure) return parts_.session.fail_in(parts_.stint, failure);
+        try {
+          mend_late_plan(*planned);
+        } catch (const Error&) {
+          return parts_.session.fail_in(parts_.stint, std::current_exception());
+        }
+        announce(std::move(*planned));
       }));
+}
+
+void StepCoordinator::mend_late_plan(Planned& planned) {
+  if (!late_mender_) return;
+  parts_.context.event("plan mended before it was announced");
+  Plan plan = std::exchange(late_mender_, std::nullopt)->mend_later(*planned.plan, *latest_.plan);
+  describe_change(*latest_.plan, plan, planned.step_plan);
+  planned.plan = std::make_shared<const Plan>(std::move(plan));
+}
+
+StepCoordinator::Mending StepCoordinator::mend(PlanMender mender) const {
+  if (!parts_.replicator.committed_version(start_.run)) throw Error("a run's start is not committed yet");
+  if (abandoned_ || fail_at_ || failing() || !may_commit_ || run().id() == 0) throw Error("a run is in trouble");
+  std::map<Step, std::shared_ptr<const Plan>> plans;
+  for (const auto& [step, announced] : plans_) {
+    const Plan& old = *announced.plan;
+    Plan plan = step < stored()    ? mender.mend_earlier(old)
+                : step == stored() ? mender.mend_stored(old, *as_stored_, *plans_.at(std::min(step + 1, planned_)).plan)
+                                   : mender.mend_later(old, *plans.at(step - 1));
+    plans[step] = std::make_shared<const Plan>(std::move(plan));
+  }
+  return {std::move(mender), std::move(plans)};
+}
+
+void StepCoordinator::take_over(uint32_t take, const Mending& mending) {
+  DW_CHECK(take > take_ && mending.plans.size() == plans_.size());
+  take_ = take;
+  pb::Message message;
+  pb::Takeover& takeover = *message.mutable_takeover();
+  takeover.set_stored(stored().value);
+  std::shared_ptr<const Plan> old_before;
+  std::shared_ptr<const Plan> before = std::make_shared<const Plan>();
+  for (auto& [step, announced] : plans_) {
+    const std::shared_ptr<const Plan> old = std::exchange(announced.plan, mending.plans.at(step));
+    const Plan& plan = *announced.plan;
+    if (step > stored() && !has_same_workers(*old_before, *old, *before, plan)) repeated_in_ = take;
+    if (repeated_in_ == take) announced.notes.set_repeated_in(take);
+    if (step > stored() && old->slices != plan.slices) last_fill_ = std::max(last_fill_, step);
+    pb::StepPlan& step_plan = *takeover.add_plans() = announced.notes;
+    step_plan.set_step(step.value);
+    describe_change(*before, plan, step_plan);
+    old_before = old;
+    before = announced.plan;
+  }
+  if (parts_.stint != 0) parts_.context.event("side run mended");
+  if (repeated_in_ == take) parts_.context.event("slices taken over inside the epoch");
+  list_fills(*as_stored_, *plans_.at(stored()).plan, takeover);
+  awaits_fills_ = !takeover.fills().empty();
+  pb::StepPlan& first = *takeover.mutable_plans(0);
+  first.set_suspicion_timeout_ms(parts_.context.suspicion_timeout_ms());
+  if (parts_.stint == 0) first.mutable_finished()->Add(finished_.begin(), finished_.end());
+  latest_.plan = parts_.last_plan = before;
+  if (planning_) late_mender_ = late_mender_ ? mending.mender.with(*late_mender_) : mending.mender;
+  loads_.clear();
+  stored_.clear();
+  announce(std::move(message));
+}
+
+void StepCoordinator::announce(pb::Message message) {
+  message.set_stint(parts_.stint);
+  message.set_take(take_);
+  parts_.session.announce(std::move(message));
 }
 
 void StepCoordinator::announce(Planned planned) {
@@ -139,14 +225,14 @@ void StepCoordinator::announce(Planned planned) {
   planned_ = planned_ + 1;
   if (has_new_holder(*latest_.plan, *planned.plan)) last_fill_ = planned_;
   pb::Message message;
-  message.set_stint(parts_.stint);
   pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
   step_plan.set_step(planned_.value);
   step_plan.set_suspicion_timeout_ms(parts_.context.suspicion_timeout_ms());
   for (const auto& entry : planned.plan->parents) {
     if (latest_.plan->parents.contains(entry.first)) continue;
     step_plan.add_newcomers(entry.first);
-    *step_plan.add_contacts() = contact_of(parts_.participants.at(entry.first));
+    pb::Contact& contact = *step_plan.add_contacts() = contact_of(parts_.participants.at(entry.first));
+    if (parts_.terms.contains(entry.first)) contact.set_term(parts_.terms.at(entry.first));
   }
   for (const pb::Commit& commit : finished_) {
     if (parts_.stint == 0 && Step{commit.step()} > announced_) *step_plan.add_finished() = commit;
@@ -159,14 +245,20 @@ void StepCoordinator::announce(Planned planned) {
     wire.set_count(static_cast<float>(allowance.count));
     wire.set_memory_bytes(allowance.memory_bytes);
   }
-  parts_.session.announce(std::move(message));
+  step_plan.set_repeated_in(repeated_in_);
+  pb::StepPlan& notes = plans_[planned_].notes;
+  notes.set_preview_share(step_plan.preview_share());
+  notes.set_repeated_in(repeated_in_);
+  *notes.mutable_groups() = step_plan.groups();
+  *notes.mutable_allowances() = step_plan.allowances();
+  announce(std::move(message));
 
   if (planned.counts.empty()) {
     planned.counts = std::move(latest_.counts);
     planned.workloads = std::move(latest_.workloads);
   }
   latest_ = std::move(planned);
-  plans_[planned_] = parts_.last_plan = latest_.plan;
+  plans_[planned_].plan = parts_.last_plan = latest_.plan;
   proceed();
 }
 
@@ -183,20 +275,26 @@ void StepCoordinator::add_groups(const Plan& plan, pb::StepPlan& step_plan) cons
 }
 
 void StepCoordinator::take(pb::Report report) {
-  if (abandoned_) return;
+  if (abandoned_ || report.take() != take_) return;
   const Step step{report.step()};
+  // The word of a take's new holders. The next step has another tree, so its report may have overtaken this one.
+  if (take_ > 0 && step < checked_ && report.has_stored()) {
+    if (std::exchange(awaits_fills_, false)) as_stored_ = plans_.at(stored()).plan;
+    return;
+  }
   if (latest_.wants_preview && step == planned_ && report.has_loads()) {
     parts_.context.event("step previewed");
     previews_.assign(report.loads().previews().begin(), report.loads().previews().end());
     if (step == start_.step) return proceed();
   }
-  if (!plans_.contains(step)) throw DataError("a report came for no step");
-  if (report.has_loads()) loads_[step] = std::move(*report.mutable_loads());
+  if (step < checked_ || step > planned_) throw DataError("a report came for no step");
+  // A step that is repeated has the same totals, and its times say less than those of its first try.
+  if (report.has_loads() && step > observed_) loads_[step] = std::move(*report.mutable_loads());
   if (report.has_stored()) stored_[step] = std::move(*report.mutable_stored());
   while (auto loads = loads_.extract(observed_ + 1)) {
     observed_ = observed_ + 1;
     note_finished(loads.mapped());
-    observations_.push_back({plans_.at(observed_), std::move(loads.mapped())});
+    observations_.push_back({plans_.at(observed_).plan, std::move(loads.mapped())});
   }
   proceed();
   check_stored();
@@ -232,11 +330,12 @@ void StepCoordinator::check_stored() {
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};
     if (!verify(step, stored_.extract(step).mapped(), stored.commits)) return;
     for (const pb::Commit& commit : stored.commits) judge_accuracy(commit);
-    stored.plan = std::move(plans_.extract(step).mapped());
+    stored.plan = as_stored_ = plans_.at(step).plan;
     // Every append costs all servers some time, which the active run would lose.
     stored.may_wait =
         is_one_of_many(run()) && wants_steps(active_run(parts_.replicator.config()), parts_.metadata.history());
     checked_ = step + 1;
+    awaits_fills_ = false;
     last_progress_ = parts_.context.now();
     parts_.replicator.record(std::move(stored));
   }

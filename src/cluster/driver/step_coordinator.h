@@ -8,6 +8,7 @@
 
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/consensus/log_replicator.h"
+#include "cluster/driver/plan_mender.h"
 #include "cluster/driver/planner.h"
 #include "cluster/driver/session.h"
 
@@ -29,9 +30,9 @@ class StepCoordinator {
     Session& session;
     LogReplicator& replicator;
     const Participants& participants;
+    const std::map<ServerId, uint32_t>& terms;
     std::shared_ptr<Planner> planner;
-    // The servers for the plan after `current`.
-    std::function<WorkerSet(const Plan& current)> worker_set;
+    std::function<WorkerSet()> worker_set;   // For the next plan.
     std::shared_ptr<const Plan>& last_plan;  // Is set to each plan in turn.
     uint32_t stint = 0;                      // See pb::Message.
   };
@@ -42,6 +43,15 @@ class StepCoordinator {
   void take(pb::Report report);
   // Plans the next step if it is due. Call it whenever anything changes.
   void proceed();
+
+  struct Mending {
+    PlanMender mender;
+    std::map<Step, std::shared_ptr<const Plan>> plans;  // From the committed step on.
+  };
+  // Changes nothing. Throws Error if the stint cannot go on without the mender's servers.
+  Mending mend(PlanMender mender) const;
+  // Goes on under the mended plans, in a new take.
+  void take_over(uint32_t take, const Mending& mending);
 
   // Begins no more steps.
   void hold() { held_ = true; }
@@ -67,7 +77,9 @@ class StepCoordinator {
   void fail_at(Step step, const std::string& why);
 
   bool wants_more_steps() const;
-  // Every step that was begun is committed.
+  // A take has given the stored step new holders, which have not reported it yet.
+  bool awaits_fills() const { return awaits_fills_; }
+  // Every step that was begun is committed, and on all of its holders.
   bool quiet() const;
   // A step after the start is committed.
   bool has_gained_a_step() const;
@@ -88,9 +100,17 @@ class StepCoordinator {
   Instant last_progress() const { return last_progress_; }
 
  private:
-  const pb::Run& run() const;  // Its ID is 0 once it is suspended or gone.
+  struct Announced {
+    std::shared_ptr<const Plan> plan;
+    pb::StepPlan notes;  // What its message has said besides the plan and the servers.
+  };
+
+  const pb::Run& run() const;                   // Its ID is 0 once it is suspended or gone.
+  Step stored() const { return checked_ - 1; }  // The start must be.
   const History& history() const { return parts_.metadata.history(start_.run); }
+  void mend_late_plan(Planned& planned);
   void announce(Planned planned);
+  void announce(pb::Message message);
   void add_groups(const Plan& plan, pb::StepPlan& step_plan) const;
   void check_stored();
   void note_finished(const pb::Report::Loads& loads);
@@ -108,6 +128,7 @@ class StepCoordinator {
   Step planned_;
   Step last_fill_ = planned_;
   bool planning_ = false;
+  bool awaits_fills_ = false;
   bool held_ = false;
   bool abandoned_ = false;
   bool may_commit_ = true;
@@ -116,8 +137,12 @@ class StepCoordinator {
   Work work_;
   std::optional<std::pair<Step, std::string>> fail_at_;
 
-  std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.
-  std::vector<Bytes> previews_;                        // Of the step after the newest planned.
+  uint32_t take_ = 0;
+  uint32_t repeated_in_ = 0;               // See pb::StepPlan.
+  std::optional<PlanMender> late_mender_;  // For the plan that the balancer was making when servers were dropped.
+  std::map<Step, Announced> plans_;        // From the committed step on.
+  std::shared_ptr<const Plan> as_stored_;  // The plan under which the newest checked step was reported.
+  std::vector<Bytes> previews_;            // Of the step after the newest planned.
   std::map<Step, pb::Report::Loads> loads_;
   std::map<Step, pb::Report::Stored> stored_;
   std::vector<Observation> observations_;

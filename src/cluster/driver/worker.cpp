@@ -49,6 +49,7 @@ void Worker::store(std::span<const ServerId> holders, const SliceRecord& record)
 
 // A report or a failure can end the epoch, and so each waits until the runner's call has returned.
 void Worker::report(pb::Report report) {
+  report.set_take(parts_.epoch_context.take);
   context_.clock.after(
       {}, lifetime_.guard([this, report = std::move(report)]() mutable { parts_.report(std::move(report)); }));
 }
@@ -77,6 +78,8 @@ void Worker::set_idle(bool idle) {
 }
 
 void Worker::worked(double cost, double busy_s) { detector_.worked(cost, busy_s); }
+
+void Worker::began_anew(RunId run) { detector_.begin_epoch(run); }
 
 void Worker::moved_many_particles() { detector_.forgive(); }
 

@@ -46,6 +46,7 @@ class Worker final : private RunHost {
   Duration rest_before_substep() override;
   void set_idle(bool idle) override;
   void worked(double cost, double busy_s) override;
+  void began_anew(RunId run) override;
   void moved_many_particles() override;
   void step_ended(double cost, pb::Costs& costs) override;
   void event(const char* name) override;

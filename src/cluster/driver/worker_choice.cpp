@@ -159,18 +159,7 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
   return worker_set;
 }
 
-WorkerSet WorkerChoice::next_worker_set(const Plan& current) {
-  for (const auto& entry : departures_.all()) {
-    const ServerId id = entry.first;
-    if (id == context_.self || !lead_.participants().contains(id)) continue;
-    const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
-    const bool relieved = entry.second.is_free && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
-                          !is_voter(lead_.config(), id) && !lead_.is_in_a_stint(id);
-    if (relieved && are_enough(lead_.config(), lead_.participants(), {id}) && lead_.replicator().may_release(id)) {
-      lead_.epoch()->released[id] = {std::move(lead_.participants().extract(id).mapped()),
-                                     lead_.coordinator()->planned()};
-    }
-  }
+WorkerSet WorkerChoice::next_worker_set() {
   std::erase_if(reservations_, [&](const auto& entry) {
     return std::ranges::none_of(lead_.config().runs(), [&](const pb::Run& run) {
       return !run.has_suspended_at() && reservation_of(run) == entry.first;

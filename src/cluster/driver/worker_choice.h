@@ -25,8 +25,8 @@ class WorkerChoice {
                                    RecoveryPoint& recovery_point);
   WorkerSet worker_set() const { return worker_set(active_run(lead_.config())); }
   WorkerSet worker_set(const pb::Run& run) const;
-  // A departing server leaves the worker set once it has held nothing for a step, and is no voter.
-  WorkerSet next_worker_set(const Plan& current);
+  // The same, for the active run's next plan.
+  WorkerSet next_worker_set();
   // Those that are to own no particles. If that would be all, the sound servers must work, even if they are leaving.
   std::set<ServerId> draining_among(const Participants& participants) const;
   bool lacks_memory() const;

@@ -119,6 +119,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
   ledger_.report(from, std::move(accused), context_.now(), context_.suspicion_timeout);
 
   Verdict verdict;
+  bool is_of_links = false;  // Then only a prepare round shows who else is cut off.
   for (const pb::Delays::Silent& silent : delays.silent()) {
     if (verdict.suspected.contains(from) || verdict.suspected.contains(silent.server())) continue;
     std::optional<Culprit> culprit = widen(explain({from, silent.server()}));
@@ -129,6 +130,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
       culprit = Culprit{{.server = silent.server()}, {silent.server()}};
     }
     verdict.why = fmt::format("{} hears nothing from {}", places_[from].name, places_[silent.server()].name);
+    is_of_links |= culprit->party.is_lab() || !silent.watched();
     if (is_own_lab(culprit->party)) continue;
     const std::string& own_lab = context_.options.self.lab();
     has_fault_elsewhere_ |= places_[from].lab != own_lab && places_[silent.server()].lab != own_lab;
@@ -141,7 +143,13 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
       strike(culprit->party, servers, Fault::silence, describe(culprit->party) + " keeps falling silent");
     }
   }
-  return verdict.why.empty() ? std::nullopt : std::optional(verdict);
+  if (verdict.why.empty()) return std::nullopt;
+  const auto is_explained = [&](const auto& entry) {
+    return verdict.suspected.contains(entry.first.accuser) || verdict.suspected.contains(entry.first.accused);
+  };
+  verdict.is_whole_fault = !is_of_links && (std::ranges::includes(exited, verdict.suspected) ||
+                                            std::ranges::all_of(ledger_.standing(), is_explained));
+  return verdict;
 }
 
 std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, const CanSpare& can_spare,

@@ -16,6 +16,8 @@ class HealthMonitor {
   struct Verdict {
     std::string why;
     std::set<ServerId> suspected;
+    // Nothing shows that anybody else has failed. Otherwise a prepare round must find out who is left.
+    bool is_whole_fault = false;
   };
   // Whether the pool could go on without all of these servers.
   using CanSpare = std::function<bool(const std::set<ServerId>&)>;
@@ -27,6 +29,8 @@ class HealthMonitor {
 
   // A prepare round has ended. Call this before choosing who works in the epoch.
   void begin_epoch(const pb::ClusterConfig& config, const Participants& present);
+  // Servers have been dropped from the epoch, so the delays up to now are explained.
+  void begin_take() { ledger_ = DelayLedger(context_.now()); }
   // The server has become a participant of the running epoch.
   void add(const pb::Server& server);
   // `is_working` tells whether a server is a participant.

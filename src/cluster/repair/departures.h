@@ -84,6 +84,8 @@ class DepartureList {
   // Begins a departure, or makes it stronger. A weaker order changes nothing. `incarnation` is 0 if it is not known.
   void order(const pb::Command& order, uint64_t incarnation);
   void forget(ServerId server) { entries_.erase(server); }
+  // For a guest that can wait no longer.
+  void let_go(ServerId server) { entries_.at(server).is_free = true; }
   // The server has been dismissed. The record stays until it starts again, so that no leader gives that process work.
   void end_drain(ServerId server);
   // Takes an answer to a prepare round, or a request to join. A drain is over once its server has started again.

@@ -38,6 +38,8 @@ class StorageManager {
   void review_holds();
   // `stepping`: the active run's newest step gets its copies from the step itself, and needs no repair.
   void tick(bool stepping);
+  // The epoch has lost servers, which may be cut off and still show steps to their clients.
+  void note_lost_servers() { has_noted_absent_servers_ = false; }
   // Between these calls a side run takes steps, the first of them from `start`.
   void begin_stint(RunId run, Step start) { stint_starts_[run] = start; }
   void end_stint(RunId run) {

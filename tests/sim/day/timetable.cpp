@@ -18,20 +18,33 @@ double quantile(std::vector<double> values, double share) {
 
 }  // namespace
 
-void Timetable::planned(const Version& version, size_t owners) {
+size_t Timetable::planned(const Version& version, const std::set<ServerId>& owners) {
   const Instant now = timeline_.now();
   const auto [entry, is_new] = epochs_.try_emplace(version.epoch, EpochRecord{now, version.step});
-  if (entry->second.steps.try_emplace(version.step, Attempt{owners}).second) newest_owners_ = owners;
-  if (!is_new) return;
-  std::erase_if(excuses_, [&](Instant when) { return now - when > kExcuseLasts; });
-  entry->second.is_excused = epochs_.size() == 1 || !excuses_.empty();
-  if (!excuses_.empty()) excuses_.erase(excuses_.begin());
+  std::map<Step, Attempt>& steps = entry->second.steps;
+  const auto [attempt, is_first] = steps.try_emplace(version.step, Attempt{owners, owners});
+  if (is_first) newest_owners_ = owners.size();
+  if (!std::ranges::includes(owners, attempt->second.owners)) {
+    attempt->second.owners = owners;
+    for (auto later = attempt; later != steps.end(); ++later)
+      later->second = {later->second.owners, later->second.owners, later->second.number + 1};
+  }
+  if (!is_new) return attempt->second.number;
+  entry->second.is_excused = take_excuse() || epochs_.size() == 1;
+  return 0;
 }
 
-void Timetable::computed(const Version& version, const std::string& description) {
+bool Timetable::take_excuse() {
+  std::erase_if(excuses_, [&](Instant when) { return timeline_.now() - when > kExcuseLasts; });
+  if (excuses_.empty()) return false;
+  excuses_.erase(excuses_.begin());
+  return true;
+}
+
+void Timetable::computed(const Version& version, ServerId owner, const std::string& description) {
   EpochRecord& epoch = epochs_.at(version.epoch);
   Attempt& attempt = epoch.steps.at(version.step);
-  if (--attempt.owners_left > 0) return;
+  if (attempt.owners_left.erase(owner) == 0 || !attempt.owners_left.empty()) return;
   const Instant now = timeline_.now();
   attempt.ended = now;
   ends_.emplace(version.step, now);
@@ -87,6 +100,11 @@ size_t Timetable::summarize(const std::string& name, Instant from, double ideal_
     uncaused += epoch.opened >= from && !epoch.is_excused ? 1 : 0;
   }
 
+  size_t drops = 0;
+  for (const auto& [when, is_excused] : drops_) {
+    drops += when >= from ? 1 : 0;
+    uncaused += when >= from && !is_excused ? 1 : 0;
+  }
   fmt::print("{}: {} steps in {:.0f} s\n", name, gaps_s.size(), span_s);
   fmt::print("  mean step over the ideal one      {:.2f} ({:.2f} s)\n", mean_s / ideal_step_s, mean_s);
   fmt::print("  from a step's end to its commit   median {:.2f} s, most {:.2f} s\n", quantile(lags_s, 0.5),
@@ -97,7 +115,7 @@ size_t Timetable::summarize(const std::string& name, Instant from, double ideal_
   print_first_steps(from);
   fmt::print("  owners of slices at the end       {}\n", newest_owners_);
   fmt::print("  steps computed twice              {}\n", repeats);
-  fmt::print("  epochs that no fault caused       {} of {}\n", uncaused, epochs);
+  fmt::print("  epochs that no fault caused       {} of {}, which include {} takes\n", uncaused, epochs + drops, drops);
   return uncaused;
 }
 

@@ -16,10 +16,11 @@ class Timetable {
   Timetable(const Timeline& timeline, bool verbose) : timeline_(timeline), verbose_(verbose) {}
 
   // A plan has reached some server. An epoch's first is for the step that it starts from, which is not computed.
-  void planned(const Version& version, size_t owners);
+  // Returns the number of the try at that step, which rises when a take gives it or an earlier step to other owners.
+  size_t planned(const Version& version, const std::set<ServerId>& owners);
   bool is_start(const Version& version) const { return epochs_.at(version.epoch).start == version.step; }
   // One owner has computed its part. The last one's `description` is printed with the step.
-  void computed(const Version& version, const std::string& description);
+  void computed(const Version& version, ServerId owner, const std::string& description);
   // Some server shows all steps before this one.
   void shown(Step end);
   Step end() const { return {commits_.size()}; }
@@ -28,6 +29,8 @@ class Timetable {
     fault_without_excuse();
     excuses_.push_back(timeline_.now());
   }
+  // The leader has dropped servers for a failure. That counts as an epoch, and needs an excuse too.
+  void dropped() { drops_.emplace_back(timeline_.now(), take_excuse()); }
   void fault_without_excuse() { faults_.push_back(timeline_.now()); }
   // From the first plan on, and with the time since the last commit.
   double longest_gap_s() const;
@@ -39,7 +42,9 @@ class Timetable {
 
  private:
   struct Attempt {
-    size_t owners_left = 0;
+    std::set<ServerId> owners;
+    std::set<ServerId> owners_left;
+    size_t number = 0;
     std::optional<Instant> ended;
   };
   struct EpochRecord {
@@ -49,6 +54,7 @@ class Timetable {
     std::map<Step, Attempt> steps;
   };
 
+  bool take_excuse();
   void print_first_steps(Instant from) const;
 
   const Timeline& timeline_;
@@ -58,6 +64,7 @@ class Timetable {
   std::vector<Instant> commits_;
   std::vector<Instant> faults_;
   std::vector<Instant> excuses_;
+  std::vector<std::pair<Instant, bool>> drops_;  // With whether each is excused.
   size_t newest_owners_ = 0;
 };
 
