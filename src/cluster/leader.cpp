@@ -12,12 +12,13 @@
 namespace driftwell {
 namespace {
 
-// A take would repeat such a step. A prepare round finds out whether these owners' records have arrived, and adopts it.
+// In a run that keeps no work, a take would repeat the whole of such a step. A prepare round finds out whether these
+// owners' records have arrived, and adopts it.
 bool has_finished_unstored_step(const Leadership& lead, const std::set<ServerId>& servers) {
   const StepCoordinator* steps = lead.coordinator();
   const std::optional<Version> stored = lead.replicator().stored_version(lead.epoch()->run);
   const auto is_theirs = [&](const SlicePlan& slice) { return servers.contains(slice.owner); };
-  return steps && stored && steps->observed() > stored->step &&
+  return steps && !steps->keeps_work() && stored && steps->observed() > stored->step &&
          std::ranges::any_of(steps->latest().plan->slices, is_theirs);
 }
 

@@ -79,6 +79,9 @@ struct Latecomers {
 // How many a pass admits that began with `count` particles. With more, little of its early work would last.
 constexpr size_t most_latecomers(size_t count) { return count / 16 + 4096; }
 
+// For each particle of a range, its force if that is final.
+using KnownForces = std::vector<std::optional<Force>>;
+
 // One server's part. Calls never overlap. Bad bytes throw DataError.
 class ForcePass {
  public:
@@ -124,6 +127,14 @@ class ForcePass {
   virtual std::vector<GridBox> boxes(size_t i) const = 0;
   // Takes the summaries of all other servers, and the number of particles in the whole world.
   virtual void receive_top(std::vector<Bytes> summaries, uint64_t count) = 0;
+
+  // A pass that is given up can leave its results to another over the same particles, whoever owns the other ranges.
+  // While walking and afterwards: what it has of the i-th OwnedRange. Doubtful forces are left out.
+  virtual KnownForces known_forces(size_t i) const = 0;
+  // While awaiting the top: these forces of the i-th OwnedRange need no walk, or else none of its forces is needed.
+  // `profile` then shows only the work that was done.
+  virtual void reuse(size_t i, KnownForces known) = 0;
+  virtual void skip(size_t i) = 0;
 
   // Once finished, for the i-th OwnedRange: the forces in the order of its particles,
   virtual std::span<const Force> forces(size_t i) const = 0;

@@ -1,4 +1,5 @@
-// An outside walk gives the forces that the owner of its range would.
+// An outside walk gives the forces that the owner of its range would, and so does a pass that takes up the work of
+// another.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -12,7 +13,8 @@ namespace {
 // All servers of a pass, each with the top of the tree just planted.
 class Owners {
  public:
-  Owners(const Physics& physics, const Particles& particles, const Decomposition& decomposition)
+  Owners(const Physics& physics, const Particles& particles, const Decomposition& decomposition,
+         const std::function<void(Owners&)>& before_top = {})
       : decomposition_(std::make_shared<const Decomposition>(decomposition)),
         parts_(decomposition.owners.size()),
         expected_(parts_.size()),
@@ -33,6 +35,7 @@ class Owners {
     for (const auto& [id, own] : owned)
       passes_[id] = gravities_.emplace_back(physics).begin(id, decomposition_, own, forecasts);
     advance_until(ForcePass::Stage::awaiting_top);
+    if (before_top) before_top(*this);
     std::map<ServerId, std::vector<Bytes>> tops;
     for (const auto& [from, pass] : passes_) {
       for (const auto& to : passes_) {
@@ -43,15 +46,26 @@ class Owners {
     advance_until(ForcePass::Stage::walking);
   }
 
-  void advance_until(ForcePass::Stage stage) {
-    while (std::ranges::any_of(passes_, [&](const auto& entry) { return entry.second->stage() < stage; })) {
-      std::vector<std::pair<ServerId, ForcePass::Output>> outputs;
-      for (const auto& [id, pass] : passes_) outputs.emplace_back(id, pass->advance());
-      for (const auto& [from, output] : outputs) {
-        for (const auto& message : output.cell_messages)
-          passes_.at(message.to)->receive_cell_message(from, message.bytes);
-      }
+  // The server `silent` neither works nor answers.
+  void take_turns(ServerId silent = 0) {
+    std::vector<std::pair<ServerId, ForcePass::Output>> outputs;
+    for (const auto& [id, pass] : passes_) {
+      if (id != silent) outputs.emplace_back(id, pass->advance());
     }
+    for (const auto& [from, output] : outputs) {
+      for (const auto& message : output.cell_messages)
+        passes_.at(message.to)->receive_cell_message(from, message.bytes);
+    }
+  }
+
+  void advance_until(ForcePass::Stage stage) {
+    while (std::ranges::any_of(passes_, [&](const auto& entry) { return entry.second->stage() < stage; })) take_turns();
+  }
+
+  double cost() const {
+    double sum = 0;
+    for (const auto& [id, pass] : passes_) sum += pass->cost_so_far();
+    return sum;
   }
 
   std::unique_ptr<ForcePass> walk_from_outside(size_t range, const Particles& particles, ByteView brief) {
@@ -101,6 +115,41 @@ void expect_same_bits(const Physics& physics, const Particles& particles, size_t
   for (size_t range = 0; range < ranges; ++range) {
     EXPECT_TRUE(same_bits(owners.pass(range).forces(owners.place(range)), owners.expected(range))) << range;
     EXPECT_TRUE(audit(physics, owners.pass(range).audit_sample(0.2, seed)));
+  }
+}
+
+// Server 1 falls silent after so many turns, and server 2 takes its ranges. Returns the cost of the second pass.
+double cost_of_a_repeat(const Physics& physics, const Particles& particles, int turns) {
+  constexpr size_t kRanges = 12;
+  const Decomposition before = random_decomposition(particles, kRanges, 4, 5);
+  Owners first(physics, particles, before);
+  for (int turn = 0; turn < turns + 100; ++turn) first.take_turns(turn < turns ? 0 : 1);
+
+  Decomposition after = before;
+  std::ranges::replace(after.owners, ServerId{1}, ServerId{2});
+  Owners second(physics, particles, after, [&](Owners& owners) {
+    for (size_t range = 0; range < kRanges; ++range) {
+      if (before.owners[range] == 1) continue;
+      owners.pass(range).reuse(owners.place(range), first.pass(range).known_forces(first.place(range)));
+    }
+  });
+  second.advance_until(ForcePass::Stage::finished);
+  for (size_t range = 0; range < kRanges; ++range) {
+    EXPECT_TRUE(same_bits(second.pass(range).forces(second.place(range)), second.expected(range))) << range;
+    EXPECT_TRUE(audit(physics, second.pass(range).audit_sample(0.2, 1)));
+  }
+  return second.cost();
+}
+
+TEST(RepeatedPass, WalksOnlyWhatWasNotFinishedAndGivesTheSameBits) {
+  const Physics physics = menagerie_physics();
+  for (const Particles& particles :
+       {menagerie(60'000, 3), World(8).shell(15'000, 1, 2000).halo(500, 1e-6, 50).particles}) {
+    const double at_once = cost_of_a_repeat(physics, particles, 0);
+    for (const int turns : {1, 2, 3, 5}) EXPECT_LE(cost_of_a_repeat(physics, particles, turns), at_once);
+    if (particles.size() > 50'000) {
+      EXPECT_LT(cost_of_a_repeat(physics, particles, 100), 0.7 * at_once);
+    }
   }
 }
 

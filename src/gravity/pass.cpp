@@ -223,6 +223,7 @@ ForcePass::Output Pass::plant_top_tree() {
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
   work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_);
   if (wanted_) work_queue_->set_aside(buckets_without(*wanted_));
+  if (!reused_.empty()) set_known_buckets_aside();
   if (workspace_.hooks != nullptr) workspace_.hooks->on_top_tree(*top_);
   stage_ = Stage::walking;
 
@@ -240,6 +241,44 @@ std::vector<uint32_t> Pass::buckets_without(std::span<const Key> keys) const {
     if (next == keys.end() || name.last() < *next) buckets.push_back(bucket);
   }
   return buckets;
+}
+
+void Pass::reuse(size_t i, KnownForces known) {
+  DW_CHECK(stage_ == Stage::awaiting_top && (known.empty() || known.size() == domain_.ranges()[i].particles->size()));
+  reused_[i] = std::move(known);
+}
+
+void Pass::set_known_buckets_aside() {
+  std::vector<bool> is_known(domain_.size());
+  for (const auto& [i, known] : std::exchange(reused_, {})) {
+    for (uint32_t first = domain_.first_slot(i), slot = first; slot < domain_.first_slot(i + 1); ++slot) {
+      const std::optional<Force> force = known.empty() ? Force{} : known[slot - first];
+      is_known[slot] = force.has_value();
+      if (force) forces_[slot] = *force;
+    }
+  }
+  std::vector<uint32_t> aside;
+  for (uint32_t bucket = 0; bucket < buckets_->all().size(); ++bucket) {
+    if (std::ranges::all_of(buckets_->slots(buckets_->all()[bucket]), [&](uint32_t slot) { return is_known[slot]; }))
+      aside.push_back(bucket);
+  }
+  work_queue_->set_aside(aside);
+}
+
+KnownForces Pass::known_forces(size_t i) const {
+  DW_CHECK((stage_ == Stage::walking || finished()) && !wanted_);
+  const uint32_t first = domain_.first_slot(i), end = domain_.first_slot(i + 1);
+  KnownForces known(end - first);
+  if (!work_queue_ || is_spoiled()) return known;
+  const auto set = [&](uint32_t slot, std::optional<Force> force) {
+    if (slot >= first && slot < end) known[slot - first] = force;
+  };
+  for (const uint32_t bucket : work_queue_->finished_buckets()) {
+    for (const uint32_t slot : buckets_->slots(buckets_->all()[bucket])) set(slot, forces_[slot]);
+  }
+  for (const uint32_t slot : work_queue_->doubtful_slots()) set(slot, std::nullopt);
+  for (const Unsettled& particle : work_queue_->unsettled()) set(particle.slot, std::nullopt);
+  return known;
 }
 
 ForcePass::Output Pass::walk() {
@@ -348,6 +387,7 @@ Bytes Pass::audit_sample(double share, uint64_t seed) const {
   DW_CHECK(finished());
   if (!work_queue_ || !(share > 0)) return {};
   const std::vector<uint32_t> own = work_queue_->walked_branch_nodes();
+  if (own.empty()) return {};
   std::mt19937_64 random(seed);
   const double dither = static_cast<double>(random() >> 11) * 0x1p-53;
   const auto count = static_cast<size_t>(std::min(share, 1.0) * static_cast<double>(own.size()) + dither);

@@ -34,6 +34,9 @@ class Pass : public ForcePass {
   double cost_so_far() const override;
   Bytes summaries() const override;
   std::vector<GridBox> boxes(size_t i) const override;
+  KnownForces known_forces(size_t i) const override;
+  void reuse(size_t i, KnownForces known) override;
+  void skip(size_t i) override { reuse(i, {}); }
   std::span<const Force> forces(size_t i) const override;
   std::vector<uint32_t> doubtful_forces(size_t i) const override;
   std::vector<Piece> profile(size_t i, size_t pieces) const override;
@@ -55,6 +58,7 @@ class Pass : public ForcePass {
   DirectSums& direct_sums();
   void sum_directly(Output& output);
   std::vector<uint32_t> buckets_without(std::span<const Key> keys) const;
+  void set_known_buckets_aside();
   std::vector<Summary> own_summaries() const;
   size_t turn(size_t particles) const;
 
@@ -67,6 +71,7 @@ class Pass : public ForcePass {
   Stage stage_ = Stage::sorting;
   std::optional<Brief> brief_;  // Of an outside walk.
   std::optional<std::vector<Key>> wanted_;
+  std::map<size_t, KnownForces> reused_;  // By OwnedRange, until the walk begins. Empty for one that is skipped.
   std::vector<Bytes> foreign_summaries_;
   uint64_t count_ = 0;  // Of all servers' particles.
   std::vector<RemoteCells::Received> borders_;

@@ -56,6 +56,28 @@ std::vector<uint32_t> WorkQueue::walked_branch_nodes() const {
   return walked;
 }
 
+std::vector<uint32_t> WorkQueue::finished_buckets() const {
+  std::vector<bool> is_open(is_aside_.size());
+  const auto bucket_from = [&](uint32_t branch_node) {
+    return is_open.begin() + (std::ranges::lower_bound(own_branch_nodes_, branch_node) - own_branch_nodes_.begin());
+  };
+  for (const std::vector<Task>* tasks : {&upper_, &ready_, &stalled_}) {
+    for (const Task& task : *tasks) {
+      if (task.job.target->is_upper) {
+        const TopTree::Node& node = *top_.node_of(*task.job.target);
+        std::fill(bucket_from(node.first_branch_node), bucket_from(node.end_branch_node), true);
+      } else {
+        is_open[task.bucket] = true;
+      }
+    }
+  }
+  std::vector<uint32_t> finished;
+  for (uint32_t bucket = 0; bucket < is_open.size(); ++bucket) {
+    if (!is_open[bucket] || is_aside_[bucket]) finished.push_back(bucket);
+  }
+  return finished;
+}
+
 void WorkQueue::work(size_t particles, RemoteCells& remote) {
   const size_t least = std::min(particles, kLeastParticlesInTurn * thread_count());
   std::atomic<bool> must_ask = false;

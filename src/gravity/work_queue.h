@@ -33,6 +33,7 @@ class WorkQueue {
 
   std::span<const uint32_t> own_branch_nodes() const { return own_branch_nodes_; }
   std::vector<uint32_t> walked_branch_nodes() const;  // Those that are not set aside.
+  std::vector<uint32_t> finished_buckets() const;     // No job is left for these, or will come.
   std::span<const double> bucket_costs() const { return costs_; }
 
  private:

@@ -31,6 +31,10 @@ std::vector<ServerId> holders_of(const SlicePlan& slice) {
   return holders;
 }
 
+uint64_t order_of(const Particles& particles) {
+  return checksum({reinterpret_cast<const char*>(particles.id.data()), particles.size() * sizeof(uint64_t)});
+}
+
 bool is_stored_whole(const Physics& physics) { return physics.substeps >= kSubstepsStoredWhole; }
 
 SharedBytes base_of(const SliceStepper& slice, const SliceInfo& info, const Physics& physics) {
@@ -63,12 +67,15 @@ void LocalDomain::clear() {
   prepared_.clear();
   hot_.clear();
   staying_.clear();
+  forget_kept_work({UINT64_MAX});
 }
 
 void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
   finished_pass_.reset();
   takeovers_ = {};
+  forget_kept_work({UINT64_MAX});
+  for (auto& [id, slice] : slices_) slice.ended.clear();
   prepared_.clear();
   staying_.clear();
   // A hostile leader can plan a hidden run with other physics, under the ID of a run that is about to be submitted.
@@ -99,16 +106,19 @@ std::optional<size_t> LocalDomain::depth_of(const Slice& slice, const Version& v
 }
 
 // If it fails, the slice in memory is of no use.
-bool LocalDomain::rewind(SliceId id, const Version& version) {
-  const auto found = slices_.find(id);
-  const std::optional<size_t> depth = found == slices_.end() ? std::nullopt : depth_of(found->second, version);
+bool LocalDomain::rewind(Slice& slice, const Version& version) const {
+  const std::optional<size_t> depth = depth_of(slice, version);
   if (!depth) return false;
-  Slice& slice = found->second;
   while (slice.finished.back().version != version) slice.finished.pop_back();
+  slice.ended.erase(slice.ended.upper_bound(version.step), slice.ended.end());
   slice.stepper.rewind(*depth);
   if (slice.stepper.is_intact(slice.finished.back().tally)) return true;
-  spdlog::warn("Slice {} is dropped from memory: {}", id, MemoryError().what());
+  spdlog::warn("Slice {} is dropped from memory: {}", slice.finished.back().slice, MemoryError().what());
   return false;
+}
+
+bool LocalDomain::rewind(SliceId id, const Version& version) {
+  return slices_.contains(id) && rewind(slices_.at(id), version);
 }
 
 SliceCopy LocalDomain::copy(SliceId id, const Version& version) {
@@ -125,7 +135,63 @@ SliceCopy LocalDomain::copy(SliceId id, const Version& version) {
   };
 }
 
+bool LocalDomain::can_keep_work() const {
+  const double needed = static_cast<double>(most_owned_) * (balance::kMemoryBytesOwned + kMemoryBytesKept);
+  return has_one_pass_a_step(physics_) &&
+         (memory_bytes_ == 0 || needed <= kMostMemoryWithKeptWork * static_cast<double>(memory_bytes_));
+}
+
+void LocalDomain::keep_walked_forces() {
+  if (!pass_ || (pass_->stage() != ForcePass::Stage::walking && !pass_->finished())) return;
+  for (size_t i = 0; i < slices_of_pass_.size(); ++i) {
+    const std::pair key(step_of_pass_, slices_of_pass_[i]);
+    if (kept_.finished.contains(key)) continue;  // The pass has skipped it.
+    kept_.walked[key] = {order_of(slices_.at(key.second).stepper.particles()), pass_->known_forces(i)};
+  }
+}
+
+void LocalDomain::keep_finished_step(Step step) {
+  for (const auto& [id, slice] : slices_) {
+    const auto info = std::ranges::find(slice.finished, step, [](const SliceInfo& each) { return each.version.step; });
+    if (!slice.ended.contains(step) || info == slice.finished.end()) continue;
+    Slice copy = slice;
+    if (!rewind(copy, info->version)) continue;
+    copy.so_far = slice.ended.at(step);
+    kept_.finished.insert_or_assign({step, id}, std::move(copy));
+  }
+}
+
+void LocalDomain::reuse_kept_work() {
+  has_reused_ = false;
+  for (size_t i = 0; i < slices_of_pass_.size(); ++i) {
+    const std::pair key(step_of_pass_, slices_of_pass_[i]);
+    const auto walked = kept_.walked.extract(key);
+    if (kept_.finished.contains(key)) {
+      pass_->skip(i);
+      has_reused_ = true;
+    } else if (walked) {
+      if (walked.mapped().order != order_of(slices_.at(key.second).stepper.particles()))
+        throw DataError("a step that is repeated has other particles than before");
+      pass_->reuse(i, std::move(walked.mapped().forces));
+      has_reused_ = true;
+    }
+  }
+}
+
+void LocalDomain::forget_kept_work(Step last) {
+  const auto is_over = [&](const auto& entry) { return entry.first.first <= last; };
+  std::erase_if(kept_.finished, is_over);
+  std::erase_if(kept_.walked, is_over);
+  if (kept_.finished.empty() && kept_.walked.empty()) kept_claim_.set(0);
+}
+
 void LocalDomain::wind_back(const Version& version) {
+  if (can_keep_work()) {
+    kept_claim_.set(static_cast<uint64_t>(kMemoryBytesKept * static_cast<double>(owned_count())));
+    keep_walked_forces();
+    keep_finished_step(version.step + 1);
+  }
+  forget_kept_work(version.step);
   pass_.reset();
   staying_.clear();
   prepared_.clear();
@@ -215,6 +281,7 @@ void LocalDomain::fit_hot_slices(uint64_t arrivals) {
 void LocalDomain::stand_by(const Assignment& assignment, Step committed) {
   take_ownership(assignment, committed);
   slices_.clear();
+  forget_kept_work(assignment.version.step);
   fit_hot_slices();
 }
 
@@ -341,6 +408,7 @@ Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
     const size_t undoable = slice.finished.empty() ? 0 : slice.finished.size() - 1;
     slice.stepper.forget(std::min(undoable * physics_.substeps + substeps_, kMaxUndoDepth));
     if (substeps_ == 0) slice.so_far = {};
+    slice.ended.erase(slice.ended.begin(), slice.ended.upper_bound(committed));
     const SlicePlan* plan = layout.find(id);
     leaving.push_back({id, &slice, plan ? std::optional<size_t>(plan - layout.plan->slices.data()) : std::nullopt});
   }
@@ -446,6 +514,9 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     counts[i] = slice.stepper.particles().size();
   });
 
+  step_of_pass_ = assignment.version.step;
+  slices_of_pass_.clear();
+  for (const size_t range : layout.owned) slices_of_pass_.push_back(layout.plan->slices[range].id);
   arrived_.clear();
   for (const auto& [route, source] : sources) arrived_.insert(route);
   std::vector<Latecomers> all;
@@ -493,6 +564,7 @@ TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_ma
 void LocalDomain::receive_top(TopOfTree top) {
   staying_.clear();  // The round will not be repeated.
   if (physics_.has_hole_substeps()) black_holes_.step().kick(top.pulls_on_black_holes);
+  reuse_kept_work();
   pass_->receive_top(std::move(top.summaries), top.count);
 }
 
@@ -508,6 +580,13 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   each_in_parallel(slices.size(), [&](size_t i) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
+    if (const auto kept = kept_.finished.find({assignment.version.step, plan.id}); kept != kept_.finished.end()) {
+      slices[i].load = {plan.id, pass_->profile(i, 1)};
+      slice = std::move(kept->second);
+      slices[i].finished = {.tally = slice.finished.back().tally, .diagnostics = slice.so_far.diagnostics};
+      slices[i].deliveries = deliveries(assignment, layout.owned[i]);
+      return;
+    }
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
     const std::span<const Force> forces = physics_.has_hole_substeps() ? black_holes_.forces(i) : pass_->forces(i);
     SliceStepper::Finished& finished = slices[i].finished;
@@ -519,6 +598,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     if (!is_last) return;
     finished.diagnostics = slice.so_far.diagnostics;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
+    if (!pass_->is_spoiled() && can_keep_work()) slice.ended[assignment.version.step] = slice.so_far;
     slices[i].deliveries = deliveries(assignment, layout.owned[i]);
   });
 
@@ -534,6 +614,8 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     }
   }
   if (assignment.groups.size() > 1) output.targets = targets_ = pass_->targets();
+  forget_kept_work(assignment.version.step);
+  output.has_kept_work = has_reused_;
   output.is_spoiled = pass_->is_spoiled();
   finished_pass_ = std::move(pass_);
   return output;

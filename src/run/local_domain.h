@@ -37,7 +37,8 @@ struct StepOutput {
   std::optional<Bytes> preview;  // If one was asked for.
   Bytes targets;                 // See ForcePass::targets.
   Takeovers takeovers;
-  bool is_spoiled = false;  // See ForcePass::is_spoiled.
+  bool is_spoiled = false;     // See ForcePass::is_spoiled.
+  bool has_kept_work = false;  // From before a `wind_back`. Its time and its loads' costs then say nothing.
 };
 
 struct Departures {
@@ -69,6 +70,11 @@ struct TopOfTree {
   std::vector<Bytes> pulls_on_black_holes;
 };
 
+// Only such a run keeps its work when a step is repeated.
+inline bool has_one_pass_a_step(const Physics& physics) {
+  return physics.substeps == 1 && !physics.has_hole_substeps();
+}
+
 class LocalDomain {
  public:
   // `memory_bytes` is what the server has for particles until a plan says otherwise, or 0 if that is not known.
@@ -91,7 +97,8 @@ class LocalDomain {
   // Takes a slice that is not hot, and has been read a step or two before this server takes it over.
   void prepare(SliceState slice);
 
-  // Gives up all that was done after that version. A slice that cannot be wound back is loaded when it is next needed.
+  // Goes back to that version. A slice that cannot be wound back is loaded when it is next needed. The steps after it
+  // must be repeated with the same cuts, since the forces that have been computed for them are kept.
   void wind_back(const Version& version);
   // A base of a slice that the store holds in that version. It may be called between any two other calls.
   SliceRecord whole_slice(SliceId slice, const Version& version);
@@ -145,7 +152,18 @@ class LocalDomain {
     SliceStepper stepper;
     std::deque<SliceInfo> finished;  // The versions that it has been, oldest first. Empty if it is new.
     StepSoFar so_far;
-    uint64_t arrivals = 0;  // In the current leapfrog step.
+    uint64_t arrivals = 0;            // In the current leapfrog step.
+    std::map<Step, StepSoFar> ended;  // The sound steps that are finished and not committed, if work can be kept.
+  };
+  // What a `wind_back` has kept. A step that is repeated still drifts these slices and builds their trees, for the sake
+  // of the other servers.
+  struct KeptWork {
+    struct Walked {
+      uint64_t order = 0;  // A checksum of the IDs.
+      KnownForces forces;
+    };
+    std::map<std::pair<Step, SliceId>, Slice> finished;  // As they were at the end of that step.
+    std::map<std::pair<Step, SliceId>, Walked> walked;
   };
 
   // Particles on their way into a range, by the range and by the slice that they have left.
@@ -158,7 +176,13 @@ class LocalDomain {
   void adopt_run(const pb::Run& run);
   std::optional<size_t> depth_of(const Slice& slice, const Version& version) const;
   Step oldest_step_to_remember(const Assignment& assignment, Step committed) const;
+  bool rewind(Slice& slice, const Version& version) const;
   bool rewind(SliceId slice, const Version& version);
+  bool can_keep_work() const;
+  void keep_walked_forces();
+  void keep_finished_step(Step step);
+  void reuse_kept_work();
+  void forget_kept_work(Step last);
   void load(SliceId slice, const Version& version, HotSlices::Use use);
   void keep_backed_up_slices_hot(const Layout& layout, Step step);
   uint64_t owned_count() const;
@@ -190,6 +214,11 @@ class LocalDomain {
   std::atomic<uint64_t> pieces_loaded_ = 0;
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
+  Step step_of_pass_;
+  std::vector<SliceId> slices_of_pass_;  // For each OwnedRange.
+  KeptWork kept_;
+  MemoryAccount::Claim kept_claim_{MemoryAccount::of_process(), MemoryUse::particles};
+  bool has_reused_ = false;     // In that pass.
   std::set<Route> arrived_;     // In that pass.
   bool is_pass_early_ = false;  // It awaits more.
   std::unique_ptr<ForcePass> finished_pass_;

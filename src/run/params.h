@@ -78,4 +78,9 @@ constexpr uint32_t kSubstepsStoredWhole = 24;
 constexpr size_t kMaxOpenRounds = 256;
 static_assert(kMaxOpenRounds > 2 * (kRunAheadSteps + 1));
 
+// Bytes for each particle whose work is kept while a step is repeated: a copy of it with its last kicks, and a force.
+constexpr double kMemoryBytesKept = 100;
+// The rest of the memory is left for the slices that an heir takes over meanwhile.
+constexpr double kMostMemoryWithKeptWork = 0.7;
+
 }  // namespace driftwell

@@ -460,6 +460,7 @@ void StepRunner::finish_task() {
   StepOutput output = task_->take_output();
   if (output.takeovers.hot > 0) context_.host.event("hot slices taken over");
   if (output.takeovers.cold > 0) context_.host.event("slices taken over from the disk");
+  if (output.has_kept_work) context_.host.event("work kept across a take");
   kept_forecasts_.keep(version(step_), context_.distribution);
   kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
@@ -480,9 +481,11 @@ pb::Report StepRunner::loads_of(const StepOutput& output) {
                         .busy_s = busy_s / context_.physics.substeps,
                         .slices = output.loads,
                         .cpu_s = cpu_s / context_.physics.substeps};
-  report.mutable_loads()->add_loads(to_wire(load).SerializeAsString());
-  if (output.preview) report.mutable_loads()->add_previews(*output.preview);
-  if (output.diagnostics) report.mutable_loads()->set_diagnostics(output.diagnostics->encode());
+  // The balancer ignores a step of which some loads are missing.
+  pb::Report::Loads& loads = *report.mutable_loads();
+  if (!output.has_kept_work) loads.add_loads(to_wire(load).SerializeAsString());
+  if (output.preview) loads.add_previews(*output.preview);
+  if (output.diagnostics) loads.set_diagnostics(output.diagnostics->encode());
   return report;
 }
 

@@ -163,6 +163,9 @@ Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> c
       loads.push_back(weighted(from_wire(parse<pb::ServerLoad>(load)), particle_weight_));
     }
     balancer_->observe(*observation.plan, loads);
+    size_t reported = 0;
+    for (const ServerLoad& load : loads) reported += load.slices.size();
+    if (reported < observation.plan->slices.size()) continue;  // Servers that have kept earlier work report none.
     for (const ServerLoad& load : loads) {
       planned.workloads[load.id] = {load.busy_s, balancer_->speed(load.id)};
       for (const SliceLoad& slice : load.slices) {

@@ -92,6 +92,7 @@ class StepCoordinator {
   // Whether the server holds a slice of a step that is not stored yet, or will in the next.
   bool has_slices_for(ServerId server) const;
   uint32_t substeps() const { return physics_.substeps; }
+  bool keeps_work() const { return has_one_pass_a_step(physics_); }
   const Version& start() const { return start_; }
   Step planned() const { return planned_; }
   // Every server has computed the steps up to this one.

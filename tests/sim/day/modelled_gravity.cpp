@@ -11,6 +11,7 @@ namespace {
 
 // CPU time for each particle. Together they make the bare step of 0.36 s for two million.
 constexpr double kDriftS = 10e-9, kTreeS = 40e-9, kForcesS = 110e-9, kKickS = 20e-9;
+constexpr double kKeepingS = 20e-9;  // To copy a particle or its force, which is an estimate.
 constexpr double kLongestTurnS = 0.012;
 constexpr double kShareWithoutCells = 0.6;  // Of the forces, which can be computed before any peer has answered.
 constexpr size_t kParticlesPerRequest = 8;  // That gives a server of 256 particles about 25 peers.
@@ -124,14 +125,33 @@ class ModelledPass final : public ForcePass {
     stage_ = Stage::planting;
   }
 
+  KnownForces known_forces(size_t i) const override {
+    KnownForces known(owned_[i].particles->size());
+    const double share = ranges_[i].count > 0 ? ranges_[i].walked_s / whole_walk_s(ranges_[i]) : 0;
+    std::fill_n(known.begin(), static_cast<size_t>(share * static_cast<double>(known.size())), Force{});
+    spend(kKeepingS * ranges_[i].count);
+    return known;
+  }
+
+  void reuse(size_t i, KnownForces known) override {
+    const auto count = static_cast<double>(std::ranges::count(known, true, &std::optional<Force>::has_value));
+    if (count > 0) ranges_[i].walked_s = whole_walk_s(ranges_[i]) * (count / static_cast<double>(known.size()));
+    spend(kKeepingS * ranges_[i].count);
+  }
+
+  void skip(size_t i) override {
+    ranges_[i].walked_s = whole_walk_s(ranges_[i]);
+    spend(kKeepingS * ranges_[i].count);
+  }
+
   std::span<const Force> forces(size_t i) const override {
     spend(kKickS * ranges_[i].count);
-    if (i + 1 == ranges_.size()) modelled_world().on_kick(self_);
     return std::span(zeros_).first(owned_[i].particles->size());
   }
 
   std::vector<Piece> profile(size_t i, size_t pieces) const override {
     const ModelledWorld& world = modelled_world();
+    if (i + 1 == ranges_.size()) world.on_kick(self_);
     const Key& start = decomposition_->cuts.starts()[owned_[i].range];
     const size_t first = rank_of(start);
     const size_t count = owned_[i].particles->size();
@@ -154,6 +174,8 @@ class ModelledPass final : public ForcePass {
     double count = 0;
     double walked_s = 0;
   };
+
+  static double whole_walk_s(const Range& range) { return kForcesS * modelled_world().force_cost * range.count; }
 
   std::set<ServerId> peers() const {
     const Cuts& cuts = decomposition_->cuts;
