@@ -55,7 +55,7 @@ struct PoolView {
   RunId selected = 0;  // The default run (runs.h), unless `for_run` chose another.
 
   ServerId leader = 0;                   // 0 while there is none.
-  Instant last_heard{};                  // From a leader with a majority. See cluster/freshness.h.
+  Instant last_heard{};                  // From a leader with a majority (cluster/heartbeat_chain.h).
   std::shared_ptr<const Plan> plan;      // The newest known, of the active run. Never null, but may be empty.
   std::string waiting;                   // Why the active run cannot advance, in words; empty if it can.
   std::vector<std::string> waiting_for;  // The servers whose return would help.
