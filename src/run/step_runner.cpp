@@ -126,7 +126,9 @@ void StepRunner::take_over(const pb::Takeover& takeover, const std::map<Step, Sh
       if (layout == layouts.end()) continue;
       if (!layout->second->decomposition) throw DataError("a run came without slices");
       assign(plan, layout->second);
-      if (!first_repeat && plan.repeated_in() > last_repeat) first_repeat = layout->first;
+      if (plan.repeated_in() <= last_repeat) continue;
+      first_repeat = first_repeat.value_or(layout->first);
+      repeated_until_ = layout->first;
     }
     if (unreported_ <= stored && unreported_ <= layouts.rbegin()->first) throw DataError("a takeover came out of turn");
     if (first_repeat && *first_repeat <= stored) throw DataError("a takeover repeats a stored step");
@@ -461,7 +463,8 @@ void StepRunner::finish_task() {
   if (output.takeovers.hot > 0) context_.host.event("hot slices taken over");
   if (output.takeovers.cold > 0) context_.host.event("slices taken over from the disk");
   if (output.has_kept_work) context_.host.event("work kept across a take");
-  kept_forecasts_.keep(version(step_), context_.distribution);
+  // A dropped server may have kept that of the step's first try, and all of one version must be the same.
+  if (step_ > repeated_until_) kept_forecasts_.keep(version(step_), context_.distribution);
   kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
   const bool is_first = step_ == start_.step + 1 || assignments_.at(step_)->is_first_repeat;

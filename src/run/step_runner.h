@@ -138,6 +138,7 @@ class StepRunner {
   Step step_;
   Step committed_;
   Step unreported_;
+  Step repeated_until_;                           // The last step that a take has begun anew.
   std::optional<Step> unreported_fills_;          // The stored step, if this take has given it new holders.
   std::map<Step, SharedAssignment> assignments_;  // From the committed step on.
   SharedLayout last_layout_;                      // Under which the step before `step_` was computed.

@@ -71,7 +71,10 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
   if (lead_.in_epoch() && lead_.participant(from)) {
     const bool restarted = lead_.participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
-    if (restarted || promised > lead_.number() || (promised == lead_.number() && join_request.orphaned())) {
+    // A server that has just rejoined may have sent this before. If not, its silence will show once it has a plan.
+    const bool awaits_a_plan = lead_.coordinator() && !lead_.coordinator()->latest().plan->parents.contains(from);
+    const bool has_left = promised == lead_.number() && join_request.orphaned() && !awaits_a_plan;
+    if (restarted || promised > lead_.number() || has_left) {
       const std::string why =
           fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(lead_.config(), path));
       // A process that leaves the epoch takes all that are beneath it along.
