@@ -101,6 +101,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## The protocol
 
 - [One recovery path](commit-protocol.md): every failure is met by a roll call, and the plan is never stored.
+- [Keeping finished work](keeping-finished-work.md): where the time of a fault goes, and how a repeated step avoids a second walk.
 - [Takes](takes.md): a lost or leaving server is dropped inside the epoch, what that gains, and what is left to do.
 - [A few never return](a-few-never-return.md): a cold start without a twentieth of the members, and what it assumes.
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
@@ -201,7 +202,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Measurements
 
-- [Takes and leases are built, and held back](takes-and-leases-held-back.md): where they are, and which tests they fail.
+- [Takes and leases were built, and held back](takes-and-leases-held-back.md): where leases are, and which tests they fail.
 - [An ordinary network](an-ordinary-network.md): the day with small packets and Reno, release 0.7's figures on it, and where a step's 3 s go.
 - [Stripes](stripes.md): further connections that carry a step's bursts over an ordinary network, and what they cost.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.

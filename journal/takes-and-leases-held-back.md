@@ -1,6 +1,6 @@
-# Takes and leases are built, and held back
+# Takes and leases were built, and held back
 
-Two redesigns exist as ancestors of this tree, together at c9d7b069, and none of their code is in it. Each has its own entries there.
+Two redesigns exist as ancestors of this tree, together at c9d7b069. [Takes](takes.md) have since been brought back. None of the code of claims and leases is in this tree.
 
 | Design | What it does | Its entries at c9d7b069 |
 |---|---|---|

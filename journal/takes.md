@@ -27,7 +27,8 @@ The release of a departing server by way of later plans is deleted, and so is th
 
 - **That every verdict against one server can be a take.** When a quarter of the pool lost its links to another quarter, each take dropped one server and forgot the evidence against the rest. The gap was two steps and 5.6 s, where 5 s are promised. Failing links now end the epoch, as before.
 - **That heirs seldom hold a later step than the stored one.** Most servers finish early, and have sent their records while the pool waits for the last. A take then repeated a step that a new epoch adopts, and a gap grew from 4.4 to 5.2 s.
-  So an owner's failure still ends the epoch if a step is finished but not stored. A guest's exit does not.
+  So in a run that keeps no work, an owner's failure still ends the epoch if a step is finished but not stored. A guest's exit does not.
+- **That a version names one forecast.** A paused server kept that of a step's first try, and the others that of its second, so the next epoch ended with unexpected migrants. No forecast of a repeated step is kept now.
 - **That the new holders' report of the stored step comes before that of the next step.** The two have different trees. One seed of 2,000 ended an epoch with an error for it.
 - **That the numbers of appends only rise.** A session kept the highest that it had synced, so after a forged one it never acknowledged another. `test_forged_configuration.py` found that.
 - **That takes need not mend a run at rest.** A paused active run beside side runs is common, and every fault then still ended the epoch.
@@ -55,14 +56,12 @@ The pace is the share of the steps of the same day without changes. Nothing was 
 In the first row the median step is 7 to 11% longer than a calm one, which is nearly the whole loss. A guest's slices go to others within a step or two, while the balancer needs many steps to give the newcomer its share.
 That cause is read from the loads of a similar day, is not proved, and no second attempt was made.
 
-A take does **not** yet make an owner's failure cheaper for the active run, because all workers repeat the step. The design study predicted that.
+Those figures are from before [finished work was kept](keeping-finished-work.md). Until then a take did not make an owner's failure cheaper, as the design study predicted.
 With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take for each fault, and 37 with a new epoch for each fault (one seed, one program with a switch, with queries).
 
 ## What is left
 
-1. **Keeping finished work.** This has nearly all of the gain for faults. In that day the repeated step took 2.1 s, and often every survivor had finished it before.
-   A way without cost to calm steps: when `LocalDomain::wind_back` undoes a finished step, it keeps that step's kicks, diagnostics and tally. The repeat builds its tree, sets the slice's buckets aside (`WorkQueue::set_aside`), and applies the kicks again.
-   Of an unfinished walk it copies the forces of the buckets that have no job left. The balancer must then ignore the loads of repeated steps. Copying all forces in every step would be simpler, but costs 16 bytes a particle and an estimated 1 to 2% of a step.
+1. **Keeping work in runs with substeps.**
 2. **Asking the heirs** for the finished steps, so that a take can adopt them.
 3. **The steps after a fault.** They took 1.5 to 2.2 s where calm ones take 1.1 s, with takes or without, while slices were copied and the stretches of the curve grew from 24 to over 50.
 4. **More uses.** Stragglers, servers that give up, and delays still end the epoch. So does any change of servers in a pool without an active run, and a return while that run is paused.
