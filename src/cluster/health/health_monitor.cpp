@@ -11,6 +11,7 @@ using Fault = Eligibility::Fault;
 
 // It takes this many stalled links before a prepare round's answers alone are held against a lab.
 constexpr size_t kMinStallsAgainstALab = 3;
+constexpr const char* kGuestsOfALab = " (guests)";
 
 }  // namespace
 
@@ -32,7 +33,7 @@ HealthMonitor::HealthMonitor(Context& context, const std::optional<pb::Relief>& 
 
 // A lab's guests fall silent together when their jobs end, which says nothing about the links of its other servers.
 void HealthMonitor::add(const pb::Server& server) {
-  places_[id_of(server)] = {server.name(), server.lab() + (server.is_guest() ? " (guests)" : ""), server.machine()};
+  places_[id_of(server)] = {server.name(), server.lab() + (server.is_guest() ? kGuestsOfALab : ""), server.machine()};
 }
 
 void HealthMonitor::sight(const pb::NodeStatus& status) {
@@ -129,6 +130,10 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
         culprit->party.lab == places_[silent.server()].lab) {
       culprit = Culprit{{.server = silent.server()}, {silent.server()}};
     }
+    // Guests vanish together, so that is no evidence against the server that happens to watch several of them.
+    const std::string& lab = places_[silent.server()].lab;
+    if (silent.watched() && lab.ends_with(kGuestsOfALab) && culprit->party.lab != lab)
+      culprit = Culprit{{.server = silent.server()}, {silent.server()}};
     verdict.why = fmt::format("{} hears nothing from {}", places_[from].name, places_[silent.server()].name);
     is_of_links |= culprit->party.is_lab() || !silent.watched();
     if (is_own_lab(culprit->party)) continue;

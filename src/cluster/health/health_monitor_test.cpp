@@ -165,5 +165,20 @@ TEST_F(HealthMonitorTest, DelaysRelieveAServerOnlyUpToAThirdOfThePool) {
   EXPECT_FALSE(holds_up_the_steps(id(3, 0)));
 }
 
+TEST_F(HealthMonitorTest, GuestsThatVanishTogetherAreNotHeldAgainstTheirWatcher) {
+  std::set<ServerId> guests;
+  pb::Delays delays;
+  for (int lab = 1; lab < kLabs; ++lab) {
+    pb::Server guest = server(lab, kLabSize);
+    guest.set_is_guest(true);
+    monitor.add(guest);
+    guests.insert(id_of(guest));
+    pb::Delays::Silent& silent = *delays.add_silent();
+    silent.set_server(id_of(guest));
+    silent.set_watched(true);
+  }
+  EXPECT_EQ(monitor.take_report(id(2, 1), delays).value().suspected, guests);
+}
+
 }  // namespace
 }  // namespace driftwell
