@@ -28,6 +28,7 @@ The release of a departing server by way of later plans is deleted, and so is th
 - **That every verdict against one server can be a take.** When a quarter of the pool lost its links to another quarter, each take dropped one server and forgot the evidence against the rest. The gap was two steps and 5.6 s, where 5 s are promised. Failing links now end the epoch, as before.
 - **That heirs seldom hold a later step than the stored one.** Most servers finish early, and have sent their records while the pool waits for the last. A take then repeated a step that a new epoch adopts, and a gap grew from 4.4 to 5.2 s.
   So in a run that keeps no work, an owner's failure still ends the epoch if a step is finished but not stored. A guest's exit does not.
+- **That blame works as before.** The first report of a silence used to end the epoch. Now a later one can name several vanished guests, and its sender was dropped for that. Those false alarms raised the timeout to its limit, and `a-thousand-guests` failed. A watched guest's silence is now held against that guest alone.
 - **That a version names one forecast.** A paused server kept that of a step's first try, and the others that of its second, so the next epoch ended with unexpected migrants. No forecast of a repeated step is kept now.
 - **That the new holders' report of the stored step comes before that of the next step.** The two have different trees. One seed of 2,000 ended an epoch with an error for it.
 - **That the numbers of appends only rise.** A session kept the highest that it had synced, so after a forged one it never acknowledged another. `test_forged_configuration.py` found that.
@@ -67,4 +68,5 @@ With a fault every 10 s, 24 simulated servers made 35 steps in 100 s with a take
 4. **More uses.** Stragglers, servers that give up, and delays still end the epoch. So does any change of servers in a pool without an active run, and a return while that run is paused.
 5. **The thresholds** that the study would delete are all still there.
 6. Of five new planted bugs, the simulator catches four within ten seeds. It does not catch `no-term-fence`, so it needs a situation in which a rejoined server meets packets of its former term. Only a unit test of the channel covers that.
-7. A channel keeps a small entry for each guest that its epoch has ever had.
+7. Servers that vanish together are dropped one after another, and each take restarts the count of the silences. So a dead child of a dead relay is found one timeout later.
+8. A channel keeps a small entry for each guest that its epoch has ever had.
