@@ -21,4 +21,4 @@ A link whose delay grows smoothly to seconds, with no gap in the heartbeats, age
 
 **The tests.** The simulator's `woken-after-a-deletion` pauses followers and the leader. It failed in 6 of 20 seeds without the fix, and passes 100 with it. `tests/cluster/test_woken_server.py` has the tester's real pool.
 
-**The cost.** One append after each such gap, which all servers that ask at that time share.
+**The cost.** One append after each such gap, which all servers that ask at that time share. After a stall of the leader only its own children ask, since the others still hear their parents.
