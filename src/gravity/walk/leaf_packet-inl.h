@@ -64,19 +64,15 @@ class LeafPacket {
     LeafPulls pulls = start_pulls(lane), of_crude;
     DW_UNROLL for (Pull& pull : of_crude) pull = {all(0), {all(0), all(0), all(0)}};
     List close{sources_.open_list.items, 0};
-    if (list(lane, kCrude).size > 0)
-      is_in_spline(leaf) ? add_pairs_in_spline<CrudeLaw>(lane, kCrude, of_crude)
-                         : add_pairs_outside<CrudeLaw>(lane, kCrude, close, of_crude);
+    if (list(lane, kCrude).size > 0) add_pairs_outside<CrudeLaw>(lane, kCrude, close, of_crude);
     if (list(lane, kFair).size > 0)
-      is_in_spline(leaf) ? add_pairs_in_spline<FairLaw>(lane, kFair, pulls)
-                         : add_pairs_outside<FairLaw>(lane, kFair, close, pulls);
+      is_in_spline(leaf) ? add_pairs_in_spline(lane, pulls) : add_pairs_outside<FairLaw>(lane, kFair, close, pulls);
     const float fair_bias = is_in_spline(leaf) ? FairLaw::kBiasInSpline : FairLaw::kBiasOutside;
     LeafVectors errors;
     DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
         errors[part][axis] =
-            fma(of_crude[part].outward[axis], is_in_spline(leaf) ? CrudeLaw::kBiasInSpline : CrudeLaw::kBiasOutside,
-                pulls[part].outward[axis] * all(fair_bias));
+            fma(of_crude[part].outward[axis], CrudeLaw::kBiasOutside, pulls[part].outward[axis] * all(fair_bias));
       }
       pulls[part] += of_crude[part];
     }
@@ -114,10 +110,8 @@ class LeafPacket {
   // Times the accuracy. See `are_small`.
   static constexpr float kNotableError = 4, kLargeError = 16;
 
-  static constexpr float kRoundSpread = 1.1F, kLeastVariance = 0.16F;
   // A source's *tag* is its place in the queue, and these.
-  static constexpr int32_t kPlaceBits = (1 << 26) - 1;
-  static constexpr int32_t kIsClumpy = 1 << 26;
+  static constexpr int32_t kPlaceBits = (1 << 27) - 1;
   static constexpr int32_t kHasCore = 1 << 27;  // See kMinMassForCore.
   static constexpr int32_t kIsWider = 1 << 28;  // In its softening.
   static constexpr int32_t kIsOdd = 1 << 29;    // It cannot get a lean kernel.
@@ -196,9 +190,7 @@ class LeafPacket {
     if (lists.self != kKinds) lists.self = kFast;
   }
 
-  bool is_in_spline(const Cell& leaf) const {
-    return !rules_.plummer && leaf.radius <= kGreatestRadiusInSpline * size_;
-  }
+  bool is_in_spline(const Cell& leaf) const { return !rules_.plummer && leaf.radius <= kGreatestRadiusInSpline * size_; }
 
   HWY_INLINE void make_room(size_t count) {
     if (count + kLanes <= columns_.tag.size()) [[likely]]
@@ -232,10 +224,6 @@ class LeafPacket {
       mass[k] = cell.mass;
       loads[k] = load_of(cell);
       tags[k] = i | (!cell.is_leaf | (below == nullptr) | (cell.radius > widest) ? kIsOdd : 0);
-      tags[k] |=
-          (cell.spread * cell.spread > kRoundSpread * cell.variance) | (cell.variance < kLeastVariance * size_ * size_)
-              ? kIsClumpy
-              : 0;
       lanes[k] = cell.mass > 0 ? mask : 0;
       if (cell.widest > own_class) [[unlikely]] {
         tags[k] |= kIsWider | kIsOdd;
@@ -340,10 +328,7 @@ class LeafPacket {
       const Mask refused = hn::And(exists, hn::IfThenElse(has(kHasCore), hn::Max(nearest, core), nearest) <= column(3));
       const Mask accepted = hn::AndNot(refused, exists), inside = hn::Or(nearest < softened, has(kIsWider));
       const Mask is_odd = hn::And(refused, hn::Or(hn::Or(has(kIsOdd), square == all(0)), loads >= all(limits.fair)));
-      const Mask is_lean = hn::AndNot(is_odd, refused),
-                 is_light = hn::AndNot(
-                     hn::RebindMask(kFloats, (tag & all_ints(is_in_spline(leaf) ? kIsClumpy : 0)) > all_ints(0)),
-                     loads < all(limits.crude));
+      const Mask is_lean = hn::AndNot(is_odd, refused), is_light = loads < all(limits.crude);
       const auto put = [&](List& list, Mask chosen) DW_STAGE {
         list.size += append(places, hn::RebindMask(kInts, chosen), list.items + list.size);
       };
@@ -366,7 +351,7 @@ class LeafPacket {
   HWY_INLINE Limits limits_for(const Cell& leaf, float tolerance) const {
     if (!is_in_spline(leaf)) return {tolerance * leaf.radius * leaf.radius / kCrudeErrorAtRadius, INFINITY};
     const float load = leaf.radius > kLeastRadiusInSpline * size_ ? tolerance * size_ * size_ : 0;
-    return {load / CrudeLaw::kErrorInSpline, load / FairLaw::kErrorInSpline};
+    return {0, load / FairLaw::kErrorInSpline};
   }
 
   HWY_INLINE void place_odd(int lane, int32_t i, std::vector<const Cell*>& missing) {
@@ -384,12 +369,11 @@ class LeafPacket {
     }
   }
 
-  template <class Law>
-  HWY_NOINLINE void add_pairs_in_spline(int lane, Kind kind, LeafPulls& pulls) const {
-    LeanSum<Law, true> sum(rules_, packet_.cell(lane), packet_.offset(lane));
+  HWY_NOINLINE void add_pairs_in_spline(int lane, LeafPulls& pulls) const {
+    LeanSum<FairLaw, true> sum(rules_, packet_.cell(lane), packet_.offset(lane));
     sum.add(
-        sources_, list(lane, kind), [](const Cell&) { return 0.F; }, [](int32_t, uint32_t) {});
-    if (leaves_[lane].self == kind) sum.forget_own_depths();
+        sources_, list(lane, kFair), [](const Cell&) { return 0.F; }, [](int32_t, uint32_t) {});
+    if (leaves_[lane].self == kFair) sum.forget_own_depths();
     sum.add_to(pulls);
   }
 

@@ -29,17 +29,11 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 // the spline, which often holds many sources at one distance.
 struct CrudeLaw {
   static constexpr float kDepthUnit = 1.148559F * 0x1p-64F, kWeightUnit = 1.103462F * 0x1p63F;
-  static constexpr float kReach = 2.029374F, kDeepening = 0.241479F;
-  static constexpr float kErrorInSpline = 4e-3F, kErrorOutside = 1e-3F, kBiasInSpline = 0.02F, kBiasOutside = 0.03F;
+  static constexpr float kErrorOutside = 1e-3F, kBiasOutside = 0.03F;
 
   static HWY_INLINE Floats depth(Floats square) { return guess_inverse_root<0x7f1b65aa>(square); }
   static HWY_INLINE Floats weight(Floats square, Floats depth) {
     return hn::BitCast(kFloats, hn::BitCast(kInts, depth) - hn::BitCast(kInts, square));
-  }
-  static HWY_INLINE Floats soften(Floats square, Floats& overlap) {
-    const Floats softened = hn::Max(fma(square, 0.63099F, 0.78393F), square);
-    overlap = softened - square;
-    return softened;
   }
 };
 
@@ -89,11 +83,13 @@ using LeafPulls = std::array<Pull, kLanes / kWidth>;
 // Sums the pulls of whole leaves on one leaf. Without `kInSpline` the law is Newton's or Plummer's.
 template <class Law, bool kInSpline>
 class LeanSum {
+  static_assert(!kInSpline || std::is_same_v<Law, FairLaw>);
+
  public:
   // `centre` is that of the target, in the frame of the sources.
   HWY_INLINE LeanSum(const Rules& rules, const Cell& target, const Float3& centre) : target_(target) {
     const float size = rules.kernel_size[target.widest];
-    scale_ = kInSpline ? Law::kReach / size : 1 / std::max(size, target.radius);
+    scale_ = kInSpline ? FairLaw::kReach / size : 1 / std::max(size, target.radius);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) shift_[axis] = -centre[axis] * scale_;
     const float plummer_length = rules.plummer ? size * scale_ : 0;
     DW_UNROLL for (int part = 0; part < kParts; ++part) {
@@ -131,7 +127,7 @@ class LeanSum {
   // The leaf must have been one of its own sources. Takes out what each particle has added to its own potential.
   HWY_INLINE void forget_own_depths() {
     Floats overlap;
-    const Floats depth = Law::depth(Law::soften(all(0), overlap));
+    const Floats depth = Law::depth(FairLaw::soften(all(0), overlap));
     DW_UNROLL for (int lane = 0; lane < kLanes; lane += kWidth) {
       const Floats deepening = hn::IfThenElseZero(mask_of(kSampled >> lane), overlap * all(target_.mass * kDeepening));
       parts_[lane / kWidth].depth -= fma(depth, load(&target_.leaf->mass[lane]), deepening);
@@ -153,7 +149,7 @@ class LeanSum {
   static constexpr int kParts = kLanes / kWidth;
   // The overlap only corrects the potential, so every fourth particle stands for four. A leaf's order is random.
   static constexpr uint32_t kSampled = 0x1111;
-  static constexpr float kDeepening = Law::kDeepening / std::popcount(kSampled) / Law::kDepthUnit;
+  static constexpr float kDeepening = FairLaw::kDeepening / std::popcount(kSampled) / FairLaw::kDepthUnit;
 
   // One vector of targets, and its sums.
   struct Part {
@@ -177,7 +173,7 @@ class LeanSum {
         [&](int j) DW_STAGE {
           if constexpr (kInSpline) {
             Floats overlap;
-            square[j] = Law::soften(square[j], overlap);
+            square[j] = FairLaw::soften(square[j], overlap);
             if (kSampled >> j & 1) overlaps = j == 0 ? overlap : overlaps + overlap;
             compute_now(overlaps);
           } else {
