@@ -2,6 +2,8 @@
 
 **The problem.** On real machines, 30% less CPU made steps 20% shorter, and the force pass is nine tenths of `evolve`'s step. The target was 1.5 times the speed of release 0.7 on one thread, with an aim of 2, at the same promised accuracy.
 
+RESULT
+
 Times are CPU milliseconds for one step of `merger` with two million particles, on a busy Emerald Rapids whose other hardware thread was always in use. One vector operation of 512 bits then takes about 0.29 ns, which is the limit used below.
 Builds that are compared ran at once on one core, and a ratio is good to about 3%. Errors are medians in 1e-4, where the limit is 10. They are of every particle, against a walk at an accuracy of 4e-5, whose own median error against direct sums is about 0.1.
 
@@ -10,16 +12,18 @@ Builds that are compared ran at once on one core, and a ratio is good to about 3
 | Change | Bits | Gain by itself |
 |---|---|---|
 | Plain sums guard a slice's memory, and it is hashed once a step | The same | 60 to 45 ms |
-| Tolerances that are wider for round cells than for flat ones | Version 12 | A fifth of the interactions. A leaf meets 23 leaves as pairs in place of 32, and 24 cells as multipoles in place of 30 |
-| Pairs from dot products, with staged sources | Version 12 | 102 to 86 ns for two leaves inside the spline, and 86 to 80 outside |
-| The crude law, for light sources | Version 12 | Then to 74 and 69 ns. With AVX2, from 193 to 134 inside the spline |
-| The fair law for dense leaves too, and limits that go by the heaviest particle | Version 12 | Leaves with the old fast kernel fall from 3.2 to 1.2 a leaf |
+| Tolerances that are wider for round cells than for flat ones | Version 12 | A fifth of the interactions. A leaf meets 27 leaves as pairs in place of 32, and 24 cells as multipoles in place of 30 |
+| Pairs from dot products, with staged sources | Version 12 | 102 to 86 ns for two leaves inside the spline, and 86 to 80 outside. Nothing with AVX2, where the multipliers bind |
+| The crude law, for light sources outside the spline | Version 12 | Then to 69 ns, and from 157 to 130 with AVX2 |
 | The leaves of a packet share its queue, and test a vector of sources at a time | Version 12 | 104 to 60 ms |
 | A packet's test with 21 operations in place of 27 | Version 12 | 66 to 55 ms |
+| M2L with a tenth fewer operations | Version 12 | 110 to 101 ms |
+| An angle of 1.05 in round packets | Version 12 | 1% of the walk by counts, and about 5% with 16 million particles |
+| A cell's sizes get a loop of their own | The same | 50 to 45 ms |
 
 **The pair kernels.** On Intel's cores every vector operation takes one of two ports, so additions are not free as they are on Zen 5. The kernels therefore save operations of all kinds.
 A squared distance from dot products takes four in place of six. That had [lost before](pipelines.md#what-lost), in the source's frame. It wins in the target's frame, where the sums run on from one source to the next, and where the mass is multiplied into the source once.
-The crude law takes the weight from the bits of the squared distance in three integer operations. Its error is a sawtooth of 3% rms. With lengths in units of the spline, that sawtooth has a fixed place, so it was fitted together with a straight line in place of the parabola, at no further loss.
+The crude law takes the weight from the bits of the squared distance in three integer operations. Its error is a sawtooth of 3% rms.
 
 A third law, the product of guesses at the inverse and its root, has 2% of error for one more operation. It gained less for each unit of error than either of the others, and was dropped.
 The crude law does not pay at equal error on `merger`. It pays because its error is known beforehand, and is negligible in the faint systems that limit the tolerance. So it spends margin that the tolerance cannot.
@@ -28,8 +32,30 @@ The crude law does not pay at equal error on `merger`. It pays because its error
 
 The constants were fitted by linear programming on 20 inputs, to a median of 8.0. **On 29 new inputs, that fit missed,** as such fits have before: a thick shell of 800,000 particles had 10.3, and three more inputs came within 5% of a limit.
 
-- In soft, heavy discs and shells the crude law's errors added up, since a leaf far smaller than the spline meets only a narrow range of distances. It now needs a leaf of 0.6 of the spline's reach.
+- In soft, heavy discs and shells the crude law's errors added up, since a leaf far smaller than the spline meets only a narrow range of distances.
 - The thick shell had no single cause. The tolerance fell by a fifth for it, which costs about 7% of the walk on `merger`.
+
+**An independent tester (a model) then found three more faults,** with inputs of its own and direct sums.
+
+| Input | Fault | Mend |
+|---|---|---|
+| Hundreds of clumps, each smaller than the softening | A 99th percentile of 1.7e-2. Version 11 misses too, with up to 2.7e-2. All pairs between two clumps have one distance, so a cheap kernel's errors do not cancel | A leaf checks afterwards what share of its force each law gave, and otherwise sums its pairs again with the fast kernel. Version 12 no longer has the rough kernels |
+| A thin, self-gravitating ring | The potential was off by 5e-3 on average, so the reported energy drifted by 1e-2. The lean laws' potential is right only on average over the whole spline | A leaf under 0.6 of the spline's reach keeps the fast kernel, as in version 11 |
+| Clumps on a grid | Up to 1.3e-2. The pulls cancel there and the errors do not, so the check above is blind | The crude law stays out of the spline |
+
+**Before these mends and the lower tolerance, the step was 1.43 times as fast as that of 0.7.** So the accuracy took back about a quarter of the gain. An angle of 1.05 everywhere had also used 0.92 of a limit in a thin line, so flat packets get 0.9.
+
+ACCURACY
+
+**A fault of the bits.** The choice of a law reads a source's heaviest particle, which a remote leaf lacked if it was filled in later. A pool could then differ from `evolve`. The test on random cuts had passed, and the simulator found it once more cells came late.
+
+**The forecast of remote cells** needed a smaller margin. These are 16 simulated servers with 16 million particles and a delay of 20 ms, in one pass.
+
+| | Messages | MB | Mean wait, ms |
+|---|---|---|---|
+| Version 11 | 564 | 50.5 | 27 |
+| Version 12 with the old margin, 0.6 | 662 | 44.0 | 33 |
+| With 0.45 (chosen) | 504 | 46.5 | 20 |
 
 ## A tolerance from measured errors
 
@@ -49,7 +75,32 @@ The constants were fitted by linear programming on 20 inputs, to a median of 8.0
 | Opening all small cells in the packet, so that leaves need not | The same work, and the worst part of three inputs missed by half |
 | An angle of 1.05 for the tests on particles too | 0.5% less work |
 | The crude law for every source whose centre is far from the targets | 1.5% less work, and a tenth more error in a lattice |
+| A tolerance that falls with the flatness of the cell above the bucket | 3% less error in the thick shell, for 2% more work there |
+| The crude law inside the spline, for round sources only (commit c19bb1ce) | 2% less work, and grids of clumps came to 0.89 of a limit |
+| The CPU's gather instructions for making leaves | 4% of the trees, or 0.5% of a step |
 | Five other ways to prefetch cells and leaves | All within 1.5%. The wait only moves |
 
 Two faults of the compiler cost more than any of these gained. It kept the kernel's sums in memory while a rare call stood in their loop, and it ignored the unrolling of a loop once its function became a template. Each took 50 to 80 ms until the profile showed it.
 The first test on the portable instruction set found that the potential differed there, since a mask was not shifted for vectors of under four lanes. The older tests had missed the new code, because their outliers keep a run off it.
+
+## The roofline, and what stands in the way
+
+These are for one leaf of 16 particles of `merger`. The limit is the count of vector operations at 0.29 ns each.
+
+| Part | Count | Operations each | Limit, ms | Measured, ms |
+|---|---|---|---|---|
+| Leaves as pairs, with the fair law inside the spline | 12.3 | 305 | 136 | 139 |
+| Outside it, with the crude and the fair law | 7.7 and 3.7 | 220 and 270 | 98 | 100 |
+| With the fast kernel | 3.3 | 480 | 57 | 60 |
+| Cells into expansions (M2L) | 24 | 108 | 94 | 104 |
+| Cells on particles (M2P), and the expansion on them | 12 and 1 | 42 and 90 | 22 | 33 |
+| A packet's tests, and its tolerances | 41 and 9 | 21 and 25 | 39 | 66 |
+| A leaf's tests | 35 | 12 | 15 | 55 |
+| Queues, and storing the forces | | | | 52 |
+| Second walks | | | | 25 |
+| The sort and the trees | | | | 135 |
+| Drifts, kick, digest and energy | | | | 85 |
+
+**The kernels are at the limit of the vector ports,** and are half of a step. They can shrink only through fewer interactions, and the error goes as the work to the power -1.7.
+The thick shell and the grids of clumps use 0.85 of the limits, where `merger` uses 0.5, and no sign that we tried tells them apart beforehand. That gap is worth about a fifth of the walk.
+The rest is some thirty short loops, none above 7% of a step. Even if all of them took half their time, the step would be only 1.7 times as fast as that of 0.7.
