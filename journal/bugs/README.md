@@ -684,6 +684,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Substeps hid a time step that was too coarse](substeps-hid-a-coarse-step.md)
 - [Forces missed their accuracy in thin discs](thin-discs-missed-the-accuracy.md)
 - [Forces missed their accuracy at the inner edge of a soft shell](inner-edge-of-a-soft-shell.md)
+- [Forces missed their accuracy among compact clumps](../a-leaner-force-pass.md#the-accuracy)
 - [A thin external disc got too long a default step](thin-external-disc-got-a-long-step.md)
 - [A step 0 that a faulty server had made was called true](wrong-step-0-is-trusted.md)
 - [One force of zero made a server fetch the whole run](zero-force-fetches-the-run.md)

@@ -190,7 +190,9 @@ class LeafPacket {
     if (lists.self != kKinds) lists.self = kFast;
   }
 
-  bool is_in_spline(const Cell& leaf) const { return !rules_.plummer && leaf.radius <= kGreatestRadiusInSpline * size_; }
+  bool is_in_spline(const Cell& leaf) const {
+    return !rules_.plummer && leaf.radius <= kGreatestRadiusInSpline * size_;
+  }
 
   HWY_INLINE void make_room(size_t count) {
     if (count + kLanes <= columns_.tag.size()) [[likely]]
