@@ -244,8 +244,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A group that has merged can come back, and the pair's ID can flip (open)](bug-merged-groups-come-back.md)
-- [A server that wakes from a pause can answer from a deleted run (open)](bug-woken-server-answers-from-a-deleted-run.md)
+- [A stripped group can leave the list and come back (open)](bug-merged-groups-come-back.md)
 - [A run on full disks can wait for room for ever (open)](bug-run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](bug-departures-wait-for-the-inventory.md)
 - [Three promises have exceptions that they do not state (open)](bug-three-promises-have-exceptions.md)

@@ -422,7 +422,6 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`bound` counted a compact passer as part of its host](bound-counted-a-compact-passer.md)
 - [While two galaxies coalesce, their shared halo is in a group only in some steps](a-shared-halo-comes-and-goes.md)
 - [`groups` divided overlapping systems without labels only roughly](overlapping-clumps-were-divided-roughly.md)
-- [A group that had merged could come back, and the pair's ID could flip](merged-groups-came-back.md)
 - [The debris of a heavier galaxy that a dense one tore up was in no group](debris-of-the-heaviest-was-in-no-group.md)
 - [`groups` misses the stars that only several black holes together hold](groups-miss-wide-black-holes.md)
 - [A satellite that moves with its host's disc gets part of that disc](satellite-takes-part-of-a-disc.md)

@@ -1,9 +1,9 @@
-# A group that had merged could come back, and the pair's ID could flip
+# A stripped group can leave the list and come back
 
 **Found by.** An independent tester (a model).
 
 **How it shows.** Three Plummer spheres have galaxy numbers, the masses 1, 0.2 and 0.02, and the scales 1, 0.5 and 0.1. The third orbits the second, and both sink into the first.
-P280 says that a group keeps its ID until it dissolves or merges into a heavier one. These are the satellites that `groups` listed in one run, whose steps were one unit of time apart:
+P280 said that a group keeps its ID until it dissolves or merges into a heavier one. These are the satellites that `groups` listed in one run, whose steps were one unit of time apart:
 
 | Step | 16 | 17 | 18 | 19 to 21 | 22, 23 | 24 | 25 | 26, 27 | 28, 29 | 30, 31 | 32 |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -26,8 +26,10 @@ Both are still limits on noisy figures, so a pair that lingers at one can cross 
 **The third cause.** In the first seed of the three spheres, the second was still missing in steps 26, 30 and 31, and the third then had its mass. We guessed that it had dissolved, but it held 340 to 500 particles there, and the third under 100.
 The third had taken its place by the rule for torn-up hosts. That compared what the satellite binds, with its own particles, against what the host binds without them, so a nucleus won by chance. Now only a host whose core has dispersed can lose its place.
 
-**What cannot be mended.** In 24 seeds of 35 steps each, the second came back in five before, and in three now. The third does in four, as before. In every case that we traced, the group had not merged: it was not self-bound in that step, as when a tide had raised the speeds in its core by a third.
+**What remains.** In 24 seeds of 35 steps each, the second came back in five before, and in three now. The third does in four, as before. In every case that we traced, the group had not merged: it was not self-bound in that step, as when a tide had raised the speeds in its core by a third.
 That is true of the step, and a catalogue that depends on two steps cannot know what comes next. Unbinding a host with the gravity of its nucleus would not help: it would then live until it merges into the main host, and that verdict wavers in four of the 24.
 So `groups` now says which systems are absent, whether they have merged, and who was offered their particles. P280 no longer says that dissolving is final.
 
-**The tests** are in `tests/cluster/test_merged_groups.py`.
+That explains the holes in a group's history, but does not close them, and its heir's mass can still jump meanwhile. So the bug stays open.
+
+**The tests** are in `tests/cluster/test_merged_groups.py`. None of them is expected to fail.
