@@ -103,7 +103,6 @@ class LeafPacket {
 
   // In kernel sizes. A smaller leaf meets only the inside of the spline as pairs, where the laws' potential is biased.
   static constexpr float kLeastRadiusInSpline = 0.6F;
-  static constexpr float kGreatestRadiusInSpline = 3;  // Few pairs of a wider leaf lie inside the spline.
   // Outside the spline: the crude law's error over all sources, for the load of one over the leaf's squared radius.
   static constexpr float kCrudeErrorAtRadius = 0.025F;
 
@@ -190,9 +189,7 @@ class LeafPacket {
     if (lists.self != kKinds) lists.self = kFast;
   }
 
-  bool is_in_spline(const Cell& leaf) const {
-    return !rules_.plummer && leaf.radius <= kGreatestRadiusInSpline * size_;
-  }
+  bool is_in_spline(const Cell& leaf) const { return !rules_.plummer && leaf.radius <= kRadiusForNewton * size_; }
 
   HWY_INLINE void make_room(size_t count) {
     if (count + kLanes <= columns_.tag.size()) [[likely]]

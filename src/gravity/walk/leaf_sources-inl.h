@@ -72,6 +72,8 @@ HWY_INLINE void add_in_true_units(const Pull& pull, Pull& total) {
   }
 }
 
+constexpr float kRadiusForNewton = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
+
 struct Pairs {
   List others;
   bool has_self;
