@@ -2,7 +2,8 @@
 
 **The problem.** On real machines, 30% less CPU made steps 20% shorter, and the force pass is nine tenths of `evolve`'s step. The target was 1.5 times the speed of release 0.7 on one thread, with an aim of 2, at the same promised accuracy.
 
-RESULT
+**The target is missed.** One thread of `evolve` on `merger` with two million particles is 1.30 times as fast as release 0.7 with AVX-512, and 1.25 times with AVX2. Each was measured once, as the median of a few steps.
+The evolved thin disc gained 1.40 before the mends below, and was not timed again. Nor were 32 million particles timed. [The last section](#the-roofline-and-what-stands-in-the-way) has the cause of the miss.
 
 Times are CPU milliseconds for one step of `merger` with two million particles, on a busy Emerald Rapids whose other hardware thread was always in use. One vector operation of 512 bits then takes about 0.29 ns, which is the limit used below.
 Builds that are compared ran at once on one core, and a ratio is good to about 3%. Errors are medians in 1e-4, where the limit is 10. They are of every particle, against a walk at an accuracy of 4e-5, whose own median error against direct sums is about 0.1.
@@ -17,9 +18,10 @@ Builds that are compared ran at once on one core, and a ratio is good to about 3
 | The crude law, for light sources outside the spline | Version 12 | Then to 69 ns, and from 157 to 130 with AVX2 |
 | The leaves of a packet share its queue, and test a vector of sources at a time | Version 12 | 104 to 60 ms |
 | A packet's test with 21 operations in place of 27 | Version 12 | 66 to 55 ms |
-| M2L with a tenth fewer operations | Version 12 | 110 to 101 ms |
-| An angle of 1.05 in round packets | Version 12 | 1% of the walk by counts, and about 5% with 16 million particles |
 | A cell's sizes get a loop of their own | The same | 50 to 45 ms |
+
+**Three more changes are in commit fbcdc4c5, and not in the product.** They are M2L with a tenth fewer operations (110 to 101 ms), an angle of 1.05 in round packets (1% of the walk by counts, and about 5% with 16 million particles), and the Newtonian kernels from three kernel sizes in place of four (3% of the thin disc's walk).
+No input of the survey used over 0.85 of a limit with them. They change the bits, and the tests have not run on them.
 
 **The pair kernels.** On Intel's cores every vector operation takes one of two ports, so additions are not free as they are on Zen 5. The kernels therefore save operations of all kinds.
 A squared distance from dot products takes four in place of six. That had [lost before](pipelines.md#what-lost), in the source's frame. It wins in the target's frame, where the sums run on from one source to the next, and where the mass is multiplied into the source once.
@@ -43,9 +45,17 @@ The constants were fitted by linear programming on 20 inputs, to a median of 8.0
 | A thin, self-gravitating ring | The potential was off by 5e-3 on average, so the reported energy drifted by 1e-2. The lean laws' potential is right only on average over the whole spline | A leaf under 0.6 of the spline's reach keeps the fast kernel, as in version 11 |
 | Clumps on a grid | Up to 1.3e-2. The pulls cancel there and the errors do not, so the check above is blind | The crude law stays out of the spline |
 
-**Before these mends and the lower tolerance, the step was 1.43 times as fast as that of 0.7.** So the accuracy took back about a quarter of the gain. An angle of 1.05 everywhere had also used 0.92 of a limit in a thin line, so flat packets get 0.9.
+**Before these mends and the lower tolerance, the step was 1.43 times as fast as that of 0.7.** So the accuracy took back about a quarter of the gain. An angle of 1.05 everywhere had also used 0.92 of a limit in a thin line, so it is 0.95.
 
-ACCURACY
+These are the results of the last survey of 85 inputs, before the kicks are rounded. It ran with the three further changes above. An earlier survey without them, and with an angle of 1.05 everywhere, had about the same medians. Nearly all of these inputs have by now had a part in some choice, so they are no independent check.
+
+| Inputs | Median | Greatest share of any limit | That share with version 11 |
+|---|---|---|---|
+| `merger`, `plummer`, collapses and the evolved `galaxy` | 4.3 to 5.2 | 0.52 | 0.34 |
+| Discs, slabs and cubes | 4.6 to 6.7 | 0.67 | 0.67 |
+| Rings, streams, a spiral and a line | 3.0 to 7.0 | 0.70 | 0.83 |
+| Shells and caps | 2.5 to 8.3 | 0.83 | 1.29 |
+| Compact clumps and lattices | 2.1 to 8.5 | 0.85 | 5.0 |
 
 **A fault of the bits.** The choice of a law reads a source's heaviest particle, which a remote leaf lacked if it was filled in later. A pool could then differ from `evolve`. The test on random cuts had passed, and the simulator found it once more cells came late.
 
@@ -85,7 +95,7 @@ The first test on the portable instruction set found that the potential differed
 
 ## The roofline, and what stands in the way
 
-These are for one leaf of 16 particles of `merger`. The limit is the count of vector operations at 0.29 ns each.
+These are for one leaf of 16 particles of `merger`, at commit fbcdc4c5. The times are those of a whole step under the profiler. The limit is the count of vector operations at 0.29 ns each.
 
 | Part | Count | Operations each | Limit, ms | Measured, ms |
 |---|---|---|---|---|
