@@ -690,10 +690,7 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The first figures of the new test of counts were replaced before any full run of the tests had used them (d052a2e8). **Accepted,** since three fell and no released limit moved. But the pool's bytes rose from 27.67 to 35.04, and the commit does not say why.
 - After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
 - The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. **Stricter.**
-- A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
-- The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bugs/merged-groups-came-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **Awaiting review.**
-- `test_shares_stay_bounded_through_the_densest_moment` now runs on the cores that are kept for tests which watch the clock ("Give the test of shares in a collapse room for its eight servers"). It failed once with 108,281 particles on one server, where the limit is 100,000, while the machine's load was about 200. Shares follow the servers' measured speeds, so on crowded cores the test measured the crowd: beside other work, the largest share of four runs was 44,000 to 84,000 before that day's changes, and 56,000 to 70,000 after them. The failed run's log was not kept, so this cause is inferred. The limit, the scene and the seed are the same. Awaiting review.
-- The reference of `test_stripped_satellites_against_direct_unbinding` now repeats its unbinding until the frame no longer changes, where it stopped after two passes ("Let the reference for stripped satellites settle"). A leaner walk changed the bits of the scenes, and `bound` then lay 22% and 20% above the reference for two barely bound remnants. Programs from before and after that walk and the unbinding by subtraction give the same masses for those scenes. The reference had not settled: further passes take it from 119 to 134 particles and from 365 to 404, where `bound` has 136 and 400, and the masses then differ by 3% and 4%. The reference still takes nothing from the product, and the seeds and limits are the same. Such remnants do depend on their frame: one that is weighted by mass gives 20% less than `bound` for the first, and 9% more for the second. Awaiting review.
+- A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and their entries, which were [held back with the code](takes-and-leases-held-back.md), say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
 - The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bug-merged-groups-come-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **The test is stricter, but P280 is looser, and that does not close the bug.** One cause was truly mended. But the second sphere still comes back in 3 of 24 seeds, where it did in 5, and the third in 4, as before. Only the finder's own rule says that they were unbound. So the bug is back among the README's known issues. P297 promises more, though no test reaches its 413 at about 30 tiles.
 - `test_shares_stay_bounded_through_the_densest_moment` now runs on the cores that are kept for tests which watch the clock ("Give the test of shares in a collapse room for its eight servers"). It failed once with 108,281 particles on one server, where the limit is 100,000, while the machine's load was about 200. Shares follow the servers' measured speeds, so on crowded cores the test measured the crowd: beside other work, the largest share of four runs was 44,000 to 84,000 before that day's changes, and 56,000 to 70,000 after them. The failed run's log was not kept, so this cause is inferred. The limit, the scene and the seed are the same. **Looser, and not shown to be justified.** The test got easier conditions after one failure, which was neither reproduced nor traced, and its limit already allowed four times an even share for a busy machine. The cause is plausible, the eight runs show no regression, and no promise names this limit. Uneven speeds are now left to the balancer's unit tests, and we do not know that the one failure was no fault of the product.
 - `KickCodec.PredictionsFollowTheParticlesThroughAMigration` compares codes, since `predict_kicks` went into the encoder (9d5728b6). **As strict.** The inputs and the expected predictions are the same, and since the code is lossless, equal codes of the same kicks need equal predictions. It shares its commit with the product's code, against the rule.
@@ -704,4 +701,6 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P322 charges "at most" 10 ms a megabyte (ed76101f). **Justified, though it promises less.** It follows the measured price that the guide on limits already stated, and no test changed. P49 and the tests of the OpenAPI document cover two more queries, which is **stricter.**
 - The README's line on potentials beside heavy particles now begins at 65,536 of them, where it began at 10,000, and admits 10% where it said 3%. **Accurate,** by [the measurements](energy-and-the-sky.md#tiles). The bug stays listed.
 - Two tests that no release has had were recast with the product's code. That of an accelerating frame compares the field with the change of velocity, and no longer with the second difference of the places, at the same limit (58c3cb24). **Slightly looser,** as a followed frame's velocity is no longer the derivative of its place. That of a box's wrong guess at the displacement became two (0ecff94f). **Looser:** none now checks the forces after such a guess, or asserts that a second attempt was made.
+- The reference of `test_stripped_satellites_against_direct_unbinding` now repeats its unbinding until the frame no longer changes, where it stopped after two passes ("Let the reference for stripped satellites settle"). A leaner walk changed the bits of the scenes, and `bound` then lay 22% and 20% above the reference for two barely bound remnants. Programs from before and after that walk and the unbinding by subtraction give the same masses for those scenes. The reference had not settled: further passes take it from 119 to 134 particles and from 365 to 404, where `bound` has 136 and 400, and the masses then differ by 3% and 4%. The reference still takes nothing from the product, and the seeds and limits are the same. Such remnants do depend on their frame: one that is weighted by mass gives 20% less than `bound` for the first, and 9% more for the second. **Justified, and as strict.** A reference that has not settled is wrong, the new rule of stopping does not look at the product, and the change is a commit of its own. Reservations: it followed a failure, nothing asserts that 20 passes suffice, and the tests of `groups` and two benchmarks still stop after two.
+- The guide on validation gives version 12 larger errors on the merger than version 11. **No promise changed,** since the limits of 1e-3 and 5e-3 stay.
 - A model that wrote none of these changes judged the entries from that on the three spheres onward. It read the diffs since 426e7306, and ran nothing.
