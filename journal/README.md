@@ -86,6 +86,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Where the time goes on hundreds of machines](where-the-time-goes.md): each phase's long tail, and why the last servers are last.
 - [Downloads give way to a late step](downloads-and-late-steps.md)
+- [Tokens that came back](tokens-that-came-back.md): why issuing many tokens stalled the leader of a large pool.
 - [The last server](the-last-server.md): queries give way on a late server, replies of cells begin with an outline, and why a better balancer gains little.
 - [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.

@@ -249,7 +249,10 @@ class Server {
       return is_signed_by_server(signer.credential(), text, signature);
     };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
-    node.on_appended_config = [this](const pb::ClusterConfig& config) { credentials_.access().add_notes(config); };
+    node.on_appended_config = [this](const pb::ClusterConfig& config) {
+      credentials_.access().add_notes(config);
+      appended_notes_ = config.notes();
+    };
     node.on_dismissed = [this](const pb::Decommission& order) { obey(order); };
     node.on_plan = std::bind_front(&OwnerLog::add, &owner_log_);
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
@@ -280,6 +283,13 @@ class Server {
     return std::chrono::seconds(std::abs(lead_s) > kClocksAgreeWithinS ? lead_s : 0);
   }
 
+  // Every server learns of a token from the append, and sees it committed only later. If they all passed it on
+  // meanwhile, the leader would be slower still to commit it.
+  bool is_token_under_way(const pb::Command::Note& note) const {
+    const auto appended = appended_notes_.find(note.key());
+    return note.key().starts_with("token/") && appended != appended_notes_.end() && appended->second == note.value();
+  }
+
   // A record may have come straight from the operator while there was no leader, or a leader may have dropped it. The
   // wait is random, so that in a large pool one server passes it on and the others find it done.
   void pass_on_records_later() {
@@ -288,6 +298,7 @@ class Server {
       pass_on_records_later();
       if (leaderless()) return;
       for (const pb::Command::Note& note : credentials_.access().missing_from(*node_->view()->config)) {
+        if (is_token_under_way(note)) continue;
         pb::Command command;
         *command.mutable_note() = note;
         node_->command(command, [](const pb::Reply&) {});
@@ -437,6 +448,7 @@ class Server {
   std::optional<Node> node_;
   std::optional<HttpServer> http_;
   std::shared_ptr<const pb::ClusterConfig> observed_config_;
+  google::protobuf::Map<std::string, std::string> appended_notes_;  // Of the newest configuration, committed or not.
   bool leaving_ = false;
 };
 
