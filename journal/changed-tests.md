@@ -704,3 +704,4 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - The reference of `test_stripped_satellites_against_direct_unbinding` now repeats its unbinding until the frame no longer changes, where it stopped after two passes ("Let the reference for stripped satellites settle"). A leaner walk changed the bits of the scenes, and `bound` then lay 22% and 20% above the reference for two barely bound remnants. Programs from before and after that walk and the unbinding by subtraction give the same masses for those scenes. The reference had not settled: further passes take it from 119 to 134 particles and from 365 to 404, where `bound` has 136 and 400, and the masses then differ by 3% and 4%. The reference still takes nothing from the product, and the seeds and limits are the same. Such remnants do depend on their frame: one that is weighted by mass gives 20% less than `bound` for the first, and 9% more for the second. **Justified, and as strict.** A reference that has not settled is wrong, the new rule of stopping does not look at the product, and the change is a commit of its own. Reservations: it followed a failure, nothing asserts that 20 passes suffice, and the tests of `groups` and two benchmarks still stop after two.
 - The guide on validation gives version 12 larger errors on the merger than version 11. **No promise changed,** since the limits of 1e-3 and 5e-3 stay.
 - A model that wrote none of these changes judged the entries from that on the three spheres onward. It read the diffs since 426e7306, and ran nothing.
+- The failure of the test of shares in a collapse was reproduced after that review. On four cores under a load of 170, the build from before the change passed the limit in three of four runs, with 102,000 to 126,000 particles, and it did so in the first step, before any collapse. So the measured speeds cause it. The newer build passed the limit in one of four. No reviewer has seen these runs.
