@@ -133,3 +133,8 @@ The reports are in `bench/records/working-day`.
 | Large cutouts, median | 12.4 s | 7.0 s |
 
 Nearly all of the loss is the slowest server's, in calm steps. Our guess is that [long queries no longer starve](queries-that-starved.md), and so take more of a late server's core. Nothing has tested that, and one pair cannot rule out the machines.
+
+## The question after the work on speed
+
+The days on 320 machines ran on different hosts, and neither was release 0.7. **On the same 80 machines, in turn, how many times the steps of a412eb5d does this code make?** The target is 1.7, and a day on 600 is worth its cost from 1.4.
+Two pairs of days with one seed answer that, and the two days of each build check each other's digests.
