@@ -11,3 +11,5 @@ Its HTTP thread had used only 0.2 to 0.3 s. The kernel, the virtual network and 
 | **While the step is [late](the-last-server.md), all long answers together get one piece of 128 kB in 20 ms** | Chosen. That is about 6% of such a core, and no download ever stands still |
 
 The first 8 MiB of an answer are exempt, so small cutouts never wait. A machine with a core to spare holds nothing back.
+
+Its gain was not measured by itself. Together with the other rules for late servers, [other work made a server last](where-the-time-goes.md#after-it) in 22% of the rounds in place of 58%, and the median large cutout took 5.2 s in place of 4.6 s.

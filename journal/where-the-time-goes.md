@@ -62,3 +62,44 @@ All 10,975 queries were answered. The 17 faults and the returns of their servers
 
 **So it is the tail.** Nine servers in ten have kicked after 1.14 s, and everything after that waits for a few. We had expected the mean server's work and the balancer's shares to matter more: a share that was always too large explained no round at all.
 The work that follows from this is [to keep queries off a late server](the-last-server.md), [downloads included](downloads-and-late-steps.md), and to mend faults inside the epoch.
+
+## After it
+
+3ad87361 has the leaner walk, fewer bytes, and the rules for late servers. It played the first 400 s of the same day on 320 other machines, whose bare step for the old code was the same.
+**It made 1,071 steps an hour, where the old code had made 900 in those 400 s.** That is one day each, and separate days differ by a tenth. A step took 3.36 s, which is 4.3 times the old code's limit, and about 5.5 times that of the new code if its `evolve` is 1.3 times as fast there too.
+
+**This was the third attempt.** In the first, issuing the researchers' tokens [flooded the leader](tokens-that-came-back.md), the run stood still for 41 s, and a token's command failed. The second stalled likewise with the run paused.
+For the third, the tokens were issued one at a time before the run was submitted, so its day began at step 29 in place of 67. The flood's mend came later, and has not run at this size.
+
+The table has the mean of 95 rounds, with the old code's figures in brackets.
+
+| Phase | Half | 90% | The last | The long tail |
+|---|---|---|---|---|
+| The top has arrived | 0.00 | 0.05 | 0.15 | 0.10 |
+| Forces and kick | 0.63 (0.74) | 0.92 (1.14) | 2.12 (2.52) | **1.20** (1.38) |
+| Drift | 0.71 | 1.06 | 2.41 | 1.35 |
+| Migrants taken in | 1.65 | 2.21 | 2.61 | 0.40 |
+| Tree published | 2.20 | 2.42 | 3.01 (3.38) | **0.59** (0.55) |
+| The next top has arrived | 2.98 (3.55) | | | |
+
+Until 90% had published, the step was at work for 33% of the time, and waited for migrants for 38%, for borders for 15% and for summaries for 8%.
+A core of full speed computed for 42%, sent and received for 17%, was taken by the host for 5% and was idle for 35%. Its disk took under 1%.
+
+| Why the last server to kick was last | Share of the rounds | Its seconds behind the 90% |
+|---|---|---|
+| The host took its core | 41% (25%) | 1.33 |
+| Other work took its core | 22% (58%) | 1.03 |
+| It waited for cells | 18% (10%) | 0.96 |
+| It had more computing than usual | 12% (3%) | 0.94 |
+| A planned fault | 7% (3%) | 1.96 |
+
+Small queries took 0.20 s at the median and 1.2 s at the 99th percentile, and wide ones 0.45 and 4.2 s. Large cutouts took 5.2 s at the median, where they had taken 4.6 s. All were answered.
+Bytes sent fell from 7.9 to 5.2 a particle and step. No change was switched on and off within this day, so it does not say what each gained.
+
+## What stands in the way
+
+- **The tail hardly shrank.** Queries now seldom make a server last, but the next cause was close behind. Without any tail, a round would take about 1.2 s in place of 3.0.
+- **The largest cause is now a host that takes a core away for a step or two.** No plan can foresee that, so only repeating that server's work elsewhere can help. The other cores are idle for a third of the time.
+  [Hedged walks](hedged-walks.md) gained nothing on 80 machines, but there the tail was 0.5 s and the cores were nearly full. That trial should be made again at this size.
+- **One server of full speed was last in 14 rounds,** and the mean drift's tail grew. We have not found why.
+- **Faults still add 0.54 s to the mean step,** since each ends the epoch. [Takes](takes-and-leases-held-back.md) are meant for that.
