@@ -42,7 +42,6 @@ void RunningMeter::tick() {
   since_tick_.emplace();
   bytes_sent_ = 0;
   meter_.tick(look_at_run());
-  start_those_that_gave_way();
   tick_later();
 }
 
@@ -62,7 +61,9 @@ void RunningMeter::tick_later() {
   timer_.expires_after(http_params::kMeterTickEvery);
   timer_.async_wait([this](const boost::system::error_code& cancelled) {
     tick_due_ = false;
-    if (!cancelled) tick();
+    if (cancelled) return;
+    if (!giving_way_.empty()) start_those_that_gave_way();
+    tick();
   });
 }
 
