@@ -47,6 +47,31 @@ On the day of 24 servers (seed 80101, 100 s), the chain spent 0.17 s of a step o
 The gain lasts. In 2,000 steps of four servers (935e884e), a step's slowest cells took 57, 55 and 54 ms in the three thirds.
 With BBR, or within a lab, no stripe is opened, and a link sends the same bytes as before.
 
+## Three pairs of whole days
+
+Release 0.7 (a412eb5d) and 3ad87361 took turns on such a machine, with the day's scripts and forwarder of the second. It has stripes, and also all other speed work of release 0.8 up to then.
+
+    bench/working_day.py local --program PROGRAM --servers 24 --particles 1000000 --wander --seconds 150 --seed SEED --evolve-seconds 15
+
+| Seeds 80701, 80702 and 80703 | a412eb5d | 3ad87361 |
+|---|---|---|
+| **Steps an hour** | **1,080, 1,008, 1,104** | **1,440, 1,560, 1,536** |
+| The program's own bare step, s | 0.85, 0.71, 0.72 | 0.83, 0.58, 0.66 |
+| Longest gap, s | 8.1, 7.5, 11.4 | 6.1, 8.0, 6.6 |
+| The mean server's computing, s | 1.67, 1.59, 1.43 | 1.41, 1.36, 1.29 |
+| Its wait for migrants, s | 0.85, 0.99, 0.82 | 0.77, 0.65, 0.60 |
+| Its wait for the top, s | 0.21, 0.23, 0.13 | 0.12, 0.09, 0.07 |
+| Its wait for cells, s | 0.31, 0.32, 0.35 | 0.06, 0.06, 0.06 |
+| Bytes sent a particle and step | 14.2, 15.1, 13.5 | 9.6, 9.7, 9.2 |
+| Small queries, 99th percentile, s | 3.6, 4.0, 2.1 | 1.7, 2.1, 2.2 |
+| Wide queries, 99th percentile, s | 18.6, 18.4, 8.5 | 8.5, 10.8, 5.4 |
+| Queries never answered, of about 2,700 | 3, 8, 5 | 0, 4, 1 |
+| Packets dropped by queues | 0.04, 0.06, 0.05% | 0.10, 0.12, 0.11% |
+| The forwarder's lateness, 99th percentile, ms | 2.2, 0.9, 0.9 | 1.6, 1.9, 6.7 |
+
+In all six, every commit's count and identity sum were right, the first 14 to 21 digests equalled those of `evolve`, and over 50 answers agreed with exports. The host was busy during the last run, as its forwarder's lateness shows.
+**The ratios are 1.33, 1.55 and 1.39, and the target of 2.0 is missed.** It needs a step of about 1.7 s. The mean server still computes for 1.35 s, and waits 0.7 s for migrants, which by the chain above is a wait for late servers and not for the network.
+
 ## Congested uplinks
 
 The first version (31c93cfe) closed a stripe at its first loss and opened one a second for each link. We had guessed that this would leave a congested path with hardly any, and be fair. It did leave only eight, and was still far worse than no stripes.
@@ -75,4 +100,5 @@ Counting stalls against a path was also wrong. One late acknowledgement on all s
 - **The uplink.** Two servers of a lab send 13 MB a step, most of it at one moment, which takes 0.1 s at 1 Gbit/s. The network of large packets has no such limit. With it, the median reply among 16 servers of `bursts.py` took 43 ms in place of 29 ms, even with BBR.
 - **Paths that lose 0.1% by chance** get few stripes, since that cannot be told from congestion.
 - **Large cutouts** still reach a client over one connection with Reno. A server does not ask for BBR, since few kernels would allow it. An owner who makes it the machine's default [cuts their time by two fifths](queries-that-starved.md), and needs no stripes.
+- The healthy pool was not timed again with the final limit on the debt, and the memory of the stripes was not measured.
 - No pool of more than 24 servers has used stripes. With 128 peers, the 256 of a server give its 24 busiest links seven or eight each.
