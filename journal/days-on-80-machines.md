@@ -138,3 +138,23 @@ Nearly all of the loss is the slowest server's, in calm steps. Our guess is that
 
 The days on 320 machines ran on different hosts, and neither was release 0.7. **On the same 80 machines, in turn, how many times the steps of a412eb5d does this code make?** The target is 1.7, and a day on 600 is worth its cost from 1.4.
 Two pairs of days with one seed answer that, and the two days of each build check each other's digests.
+
+**It gained nothing: 15509741 made 0.94 and 0.96 times the steps of a412eb5d.** The days had the seed 80801, lasted 200 s each, and are listed in the order in which they ran.
+The digests of each build's two days were equal. Answers and forces were not checked. The reports are in `bench/records/working-day`.
+
+| | a412eb5d | 15509741 | a412eb5d | 15509741 |
+|---|---|---|---|---|
+| Steps an hour | 972 | **918** | 1,008 | **972** |
+| The mean server's forces, s | 0.92 | 0.97 | 0.88 | 1.02 |
+| The slowest server beyond the mean one, in ideal steps | 0.95 | 1.00 | 0.90 | 1.17 |
+| What faults added to a step, s | 0.41 | 0.86 | 0.42 | 0.16 |
+| The longest gap, s | 7.8 | 15.2 | 8.7 | 8.2 |
+| Bytes sent a particle and step | 8.2 | 5.4 | 8.0 | 5.9 |
+| Wide queries, 99th percentile, s | 12.1 | 4.8 | 8.0 | 6.7 |
+| Large cutouts, median, s | 11.7 | 6.2 | 9.0 | 6.7 |
+| Queries never answered | 7 | 0 | 4 | 0 |
+
+- **The leaner walk does not show in a pool of this size.** In `evolve` it is 1.27 times as fast as a412eb5d's with 2 million particles on one thread, but only 1.12 with 32 million on 24 threads (three and two pairs, with AVX-512).
+  We did not time 160 million. Our guesses are that dense leaves, which keep the old kernels, grow with N, that outlines make walks stall and repeat, and that queries now take more of the time that counts as forces.
+- **The gain [on 320 machines](where-the-time-goes.md#after-it) was over 426e7306,** which may itself be slower than a412eb5d. The local day's gain comes mostly from stripes, which these machines do not need.
+- In the first day of 15509741, five epochs ended because a server had "turned very slow", and only one slow CPU was planned, on another server. The second day had none. We do not know whether the host or the code caused that.
