@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdlib>
 
 #include "env/runtime.h"
 
@@ -10,6 +11,7 @@ namespace driftwell::stripes {
 
 using namespace std::chrono_literals;
 
+inline size_t trial(const char* name, size_t usual) { const char* v = std::getenv(name); return v ? std::atol(v) : usual; }
 // ---- How many ----
 
 // What TCP sends in its first round trip, and again after a pause (RFC 6928).
@@ -17,8 +19,8 @@ constexpr size_t kFirstWindowSegments = 10;
 // Over a shorter round trip, ten more rounds take less time than a thread waits for a busy core.
 constexpr Duration kMinRoundTrip = 2ms;
 // These carry 700 kB in two round trips.
-constexpr size_t kMaxOfALink = 16;
-constexpr size_t kMaxOfAServer = 256;
+inline const size_t kMaxOfALink = trial("NL", 16);
+inline const size_t kMaxOfAServer = trial("NS", 256);
 // A link's need follows its bursts of so many seconds.
 constexpr size_t kSecondsOfBursts = 32;
 // A link may have so many before it knows its path. Each loss or stall takes one away, and it earns one with so many
@@ -35,8 +37,8 @@ constexpr size_t kMaxDialsATick = 4;
 constexpr int64_t kFirstWindowBytes = 1 << 20;
 constexpr int64_t kMaxDebtBytes = 1 << 20;
 // These two cancel where one packet of 1,500 bytes in a thousand is lost.
-constexpr int64_t kDeliveredForAByte = 16;
-constexpr int64_t kPriceOfALoss = 90'000;
+inline const int64_t kDeliveredForAByte = trial("G", 16);
+inline const int64_t kPriceOfALoss = trial("P", 90000);
 // A full queue drops many packets, which TCP finds within a timeout. Together they take only about a third of the
 // window.
 constexpr Duration kOverflowLasts = 300ms;
