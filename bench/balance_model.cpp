@@ -321,7 +321,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   noisy.misstatements = 0.01;
   noisy.bad_probes = 0.07;
   noisy.disk_bytes = 7'500'000'000;
-  ModelSettings dear = noisy;  // The same machines, with what their later logs showed (journal/who-is-last.md).
+  ModelSettings dear = noisy;  // The same machines, with what their later logs showed (journal/trials/who-is-last.md).
   dear.jitter = 0.115;
   dear.early_jitter = 0.1;
   dear.wander = dear.crowding = 0.135;

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Models how many of the working day's queries fail because both holders of a slice are away, under rules of repair.
 
-It draws the faults of many days as the benchmark does. journal/why-queries-wait.md says where the constants came from.
+It draws the faults of many days as the benchmark does. The constants are from journal/decisions/why-queries-wait.md.
 """
 
 import itertools

@@ -56,7 +56,7 @@ def add_plan_options(parser):
     for ingredient in ("speeds", "delays", "faults", "researchers"):
         group.add_argument(f"--{ingredient}", action=argparse.BooleanOptionalAction, default=True)
     # Off by default, since the day's targets assume steady speeds, and real machines wander by themselves. Turn it on
-    # to try balancing on one machine, whose speeds are too steady. See journal/parts-of-the-day.md.
+    # to try balancing on one machine, whose speeds are too steady. See journal/trials/parts-of-the-day.md.
     group.add_argument("--wander", action="store_true",
                        help="let every server's speed wander as that of a virtual machine on a shared host does")
     group.add_argument("--fault-every", type=above_zero(float), default=35, metavar="SECONDS",
@@ -66,6 +66,9 @@ def add_plan_options(parser):
     group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
     group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
     group.add_argument("--busy", action="store_true", help="the busy day: add open pages, and scripts that run in loops")
+    group.add_argument("--long", action="store_true",
+                       help="the long day: the nuclei collide, there are snapshots, a series and a second run, and the "
+                            "report shows what grows")
     group.add_argument("--trace", action="store_true",
                        help="log every job and message, and report the chain of them that the steps waited for")
 

@@ -59,7 +59,7 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 
 ## With physics version 6
 
-[The entry on the velocity grid](bugs/gravity-rounded-away.md) has the background.
+[The entry on the velocity grid](bugs/closed/gravity-rounded-away.md) has the background.
 
 | Test | What it came to accept | Reason |
 |---|---|---|
@@ -71,7 +71,7 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 An independent review found the changes to the two unit tests and to the test of leaving the grid justified. It found that `test_awkward_input[outliers]`
 **is weaker than it was, and that its old assertion was right.** That assertion passed only because `--forces` hid the rounding, and the promise is really broken
 for this input. So the old assertion is back, unchanged but for allowing a refusal, in a test that was expected to fail until
-[the bug was fixed](bugs/far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
+[the bug was fixed](bugs/closed/far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
 
 Version 6 now refuses the workload `outliers` as a new input, and `test_far_outliers_are_refused_in_a_new_input_and_go_on_in_a_run` requires that.
 So the workload names version 5, which accepts it. No assertion or limit changed. `test_awkward_input[outliers]` still checks the forces of version 6, which
@@ -83,10 +83,10 @@ and no longer for going back or for a restart, although a run whose particles es
 ## A server that failed an audit
 
 `test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert` required 200 more steps while a server that had failed an audit was neither barred nor
-pardoned. That was [the bug](bugs/known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
+pardoned. That was [the bug](bugs/closed/known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
 ## The memory that a particle takes
 
-[The figure rose from 200 to 260 bytes](bugs/run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
+[The figure rose from 200 to 260 bytes](bugs/closed/run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
 No limit on a result has changed.
 
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
@@ -182,14 +182,14 @@ An independent review found that **it no longer checks the pace,** only that the
 | `test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room` | A step must be answered for 30 s after it was last named, and not for ever. The test ends after its 60 s | A request may now wait 20 s for a replay, so on a busy machine the client can leave another step alone for longer than the promise lasts |
 | `ReplayListTest.OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore` | Two replays may compute at once, of four steps that are asked for | A short replay is meant to pass a long one. With turns of a second, a step that waits recedes until its replay is long |
 | `Latest.TakesNoRoomThatTheRunNeeds` | It is deleted, with the field `spare_served_steps` that it and three assertions of `RetentionPolicyTest` used | It required the standstill that 69db9eb brought. `LatestKeepsItsPaceWithRoomForTwoSteps` requires that `latest` moves on within its room |
-| `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bugs/one-disk-ends-the-recent-steps.md) |
+| `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bugs/closed/one-disk-ends-the-recent-steps.md) |
 
 An independent review found the last two justified, since each required a bug. **The first is weaker than it was while it was expected to fail,** as it now waits out a 503. What it no longer
 requires, an answer within the 30 s, is still a known issue, with a test of its own.
 
 ## Memory while a server leaves
 
-The test of [that bug](bugs/memory-while-a-server-leaves.md) has become a part of `test_memory_after_a_departure.py`, with the same limit of 5,000 particles a server. Its run now has `--balance fixed`.
+The test of [that bug](bugs/closed/memory-while-a-server-leaves.md) has become a part of `test_memory_after_a_departure.py`, with the same limit of 5,000 particles a server. Its run now has `--balance fixed`.
 The adaptive balancer fills a fast server nearly to its limit, and the count then drifts up to 3% beyond it, from the first step on and with no departure. That is within the estimate of memory, and is not what the test is about.
 An independent review found this justified: the limit and the departure are the same, and the test now also requires that the run waits.
 
@@ -201,13 +201,13 @@ An independent review found these three justified.
 |---|---|---|
 | The fixture of `HealthMonitorTest` | Its servers report that they have caught up | Stalls from before that are no longer held against a lab. A new test covers that case |
 | `test_slow_link.py`, which is expected to fail | The link has 20 Mbit/s in place of 10 | The case with 10 is fixed, and is now an ordinary test |
-| The reviewers' script for [a second founding](bugs/note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
+| The reviewers' script for [a second founding](bugs/closed/note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
 
 ## Two scripts that empty a majority of the disks
 
-The reviewers' scripts for [a recomputation that held the pool](bugs/recomputation-holds-the-pool.md) and for
-[Python's wait for a restored step](bugs/python-gave-up-on-a-restored-step.md) each bring two of three servers back on empty disks.
-Such a pool [now waits for its operator](bugs/empty-majority-goes-back.md), so both scripts give `trust-disks` after that fault.
+The reviewers' scripts for [a recomputation that held the pool](bugs/closed/recomputation-holds-the-pool.md) and for
+[Python's wait for a restored step](bugs/closed/python-gave-up-on-a-restored-step.md) each bring two of three servers back on empty disks.
+Such a pool [now waits for its operator](bugs/closed/empty-majority-goes-back.md), so both scripts give `trust-disks` after that fault.
 
 An independent review compared them with the originals, without running them, and found this justified. No fault, workload, limit or assertion changed, and the first
 script's 20 s still count from `pause`. It made two remarks:
@@ -228,12 +228,12 @@ Each failed once, at 04b4eaf. An independent review read both.
 The test now also accepts that, but only if all steps up to 20 beyond it are right. The server must still be caught, named and barred. The review found this justified, and noted that a run can now pass without any harm having been staged.
 
 `test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes` woke the old process after 1.9 s, while the leader's link to it still counted as live. The restored process exited in its place.
-The review rejected a replacement that accepted either exit, since this is [a real bug](bugs/wrong-namesake-exits.md). So the old test, with its timing and assertions, is now among the known issues.
+The review rejected a replacement that accepted either exit, since this is [a real bug](bugs/closed/wrong-namesake-exits.md). So the old test, with its timing and assertions, is now among the known issues.
 The ordinary test of that name covers only a hang of 13 s.
 
 ## Room for the replay of an owed step
 
-`submit` now [counts half a step more](bug-owed-step-never-comes-back.md). So the three cases of `AdmissionTest` have room for one more copy. Each still checks both sides of its limit.
+`submit` now [counts half a step more](bugs/open/owed-step-never-comes-back.md). So the three cases of `AdmissionTest` have room for one more copy. Each still checks both sides of its limit.
 `test_a_track_through_several_owed_steps_is_answered_or_refused` allowed a 429. `test_a_track_and_a_force_check_go_through_owed_steps` replaces it, and requires the answer.
 
 An independent review found the change to `AdmissionTest` justified: half a step is one copy, and every limit moved by exactly that. The new test of tracks was stricter about the answer, but had an easier workload:
@@ -251,7 +251,7 @@ any more, although a pool can still come to have so little room by losing a serv
 
 ## False commits that leave no gap
 
-`test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bug-far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
+`test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bugs/open/far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
 prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`.
 
 An independent review read the change and found it justified by the withdrawal, but **the tests are weaker,** and the known issue covers only a part of what went. No test now requires that a paused run gets its pins
@@ -266,7 +266,7 @@ An independent review read the change, without repeating that wait, and found it
 
 ## Releases without a number
 
-Three new tests required that a release without a number leaves a renewed pin alone. That rule [broke a promise and was undone](bugs/release-held-up-by-the-network.md). The test with the proxy is again the
+Three new tests required that a release without a number leaves a renewed pin alone. That rule [broke a promise and was undone](bugs/closed/release-held-up-by-the-network.md). The test with the proxy is again the
 known issue that it was in 0.2.0. The unit test of the pool's memory of pins and the test with a second run went with that memory. The test of numbered releases no longer sends one without a number, and a new
 test requires that such a release ends a renewed pin.
 
@@ -274,7 +274,7 @@ An independent review read the change and found it justified. **It gives up a de
 
 ## Kept steps while servers are away
 
-The two cases of `KeptStepsAndAbsentServersTest` changed with [the second form of their fix](bugs/absent-servers-cost-kept-steps.md). Kept steps must now be thinned sooner, and the case of the large disks requires that
+The two cases of `KeptStepsAndAbsentServersTest` changed with [the second form of their fix](bugs/closed/absent-servers-cost-kept-steps.md). Kept steps must now be thinned sooner, and the case of the large disks requires that
 none goes for 80 s, in place of 120 s. An independent review found this change, and that **this half is weaker.** It matches the new rule of 90 s, and 0.2.0 had neither test.
 
 The same review compared the tests of 0.2.0 with their present form, and found no other that accepts more. Five of the former known issues, about owed steps, forces, a namesake and a hung thread, kept their workloads and assertions.
@@ -289,7 +289,7 @@ still refuse, and the pool must still come out whole.
 
 ## A flood of long requests for the status
 
-`test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served` padded its requests for the status with an unknown parameter, which [is now refused](bugs/requests-that-were-misread.md).
+`test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served` padded its requests for the status with an unknown parameter, which [is now refused](bugs/closed/requests-that-were-misread.md).
 The same padding is now the value of `current`, as it already was of `from` for the history. The test accepts nothing more.
 ## Two false alarms of the simulator
 
@@ -308,13 +308,13 @@ A second copy to a living process, after a whole first one from a living process
 
 The simulator's referee allowed no thinning at all of a shared step once a run *might* have been replaced. But an operator who resumes the old run withdraws the replacement, and the run then lives on within its room
 like any other. Seed 30840 failed for that at d7826af. While the pool lists such a run as visible and running, it now gets the checks of a living run: a step goes only with an alert, only for lack of room, and evenly.
-In every other state no shared step may go, as before. The case led to [a real bug](bugs/stopped-run-thinned.md) nearby.
+In every other state no shared step may go, as before. The case led to [a real bug](bugs/closed/stopped-run-thinned.md) nearby.
 
 An independent review read the change and found it justified, since P64 lets a running run be thinned. It accepts more in that one state, and adds the checks of the alert and of even gaps there. It takes that state from the pool's own configuration.
 
 ## Room for a replay beside the shortest logs
 
-`RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` required that no owed step is recomputed beside a run on disks with room for seven steps. That refusal was [the bug](bug-owed-step-never-comes-back.md#after-the-loss-of-a-server).
+`RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` required that no owed step is recomputed beside a run on disks with room for seven steps. That refusal was [the bug](bugs/open/owed-step-never-comes-back.md#after-the-loss-of-a-server).
 The test now requires the replay there, and the same refusal on disks with room for five. A new test requires that the replay gives way to a run that goes on waiting.
 
 An independent review read the change and found it justified, since the old assertion demanded a breach of P34. It remarked that the test guards P72 less than before: on disks with room for seven steps, a reader can now make the run wait
@@ -356,7 +356,7 @@ With files that crowded the disks for a few seconds, five of six trials got the 
 An independent review read the change, without running it, and found it justified but weaker. P70 and the guide allow this refusal, and what the test asserts about the owed step is unchanged. But the test no longer requires that the first `remove` succeeds,
 and the cause of its one failure was inferred, not shown. The review also remarked that this refusal has exit status 2, as bad input has, though the same command succeeds seconds later. By its own check, P89 counts that as a breach.
 
-This change has been undone. [`remove` now waits for such room](bugs/removal-refused-for-a-moment.md), and the test allows no refusal again.
+This change has been undone. [`remove` now waits for such room](bugs/closed/removal-refused-for-a-moment.md), and the test allows no refusal again.
 
 ## Full uplinks are a known issue again
 
@@ -365,7 +365,7 @@ So it no longer guards the part that was fixed. This move has had no independent
 
 ## A wrong replay tries the other side before it fails
 
-`ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bugs/replay-past-a-spoiled-step.md). Its assertions are unchanged.
+`ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bugs/closed/replay-past-a-spoiled-step.md). Its assertions are unchanged.
 The simulator's researchers now have tokens, which no referee looks at.
 
 An independent review read these changes and found them justified. It found that test a little weaker, since it waits 40 s in place of 20 s, and no longer has the case in which the other side is far off. The change is in the commit of its fix, and not in one of its own.
@@ -380,7 +380,7 @@ The test now fills the disk with a file and requires the alert. In that form it 
 
 `errors_of` in `src/gravity/accuracy_test.cpp` now gives an error of 0 to a force that is exactly right, also if it is zero. Before, 0/0 failed the test as not finite. The new test of tiny clumps has tracers that lie on their one source.
 Any other result for a true zero still fails. Two older tests took the newest version to have the bits or the messages of version 8, and now name that version. An independent review approved these changes, and asked for this entry.
-The known answer of version 9 changed once more before its release, with [the fix for pulls that cancel inside the softening](bugs/pulls-that-cancel-inside-the-softening.md).
+The known answer of version 9 changed once more before its release, with [the fix for pulls that cancel inside the softening](bugs/closed/pulls-that-cancel-inside-the-softening.md).
 
 ## An alert whose names came in another order
 
@@ -390,7 +390,7 @@ An independent review found the new form as strict. It also found the expected f
 
 ## Inputs that now need a flag
 
-An independent review read these changes, and tried [other inputs](trials-of-inputs-and-satellites.md).
+An independent review read these changes, and tried [other inputs](trials/trials-of-inputs-and-satellites.md).
 
 - 9f2bd9a9 gives `--accept-zero-rows` to inputs that end in resting or massless particles. Their assertions about forces are unchanged, and the one refusal must still name its own cause. It is justified.
 - In 0545cfcd, three cases that change G or one unit now give `--unit-velocity`. Two of them no longer show that this unit is derived, but that derivation was the bug, and new tests require the refusal of such commands. It is justified.
@@ -471,7 +471,7 @@ The reviewer wrote none of these, except the last two. The verdicts are from rea
 | Commit | What the test came to accept | Verdict |
 |---|---|---|
 | db494d30 | The checker of disks applies the holes' stored recoils | As strict. It takes them from the record, as it does the kicks, and the result must still have the bits of `evolve` |
-| 0609f963 | The check of copies (P70) raises errors of its own copying, and fails by an assertion if a signal ends the export | As strict or stricter. Whatever failed before still fails, and only a file that vanishes is passed over. [Its journal entry is supported](checking-guests-series-and-submitters.md#the-record-of-seed-8218) |
+| 0609f963 | The check of copies (P70) raises errors of its own copying, and fails by an assertion if a signal ends the export | As strict or stricter. Whatever failed before still fails, and only a file that vanishes is passed over. [Its journal entry is supported](trials/checking-guests-series-and-submitters.md#the-record-of-seed-8218) |
 | 60868123, 92f41438 | A request that names no run may get a 404 when only submitters' runs are left | Justified, since those are never the default. The 404 still fails beside any run of the operator's, and an answer about a submitter's run now fails too |
 | e1234da6 | A permanent member that leaves gets 20 steps, within 120 s, where it had 18 s | Justified, though looser. Two minutes are promised (P22), and guests keep their 18 s |
 | 37d3de92 | `recomputing-on-tight-disks` spares a server whose crash would leave no whole step | Justified, since the pool must then wait (P18). Four still crash, and the test now fails if two losses would leave no step |
@@ -615,7 +615,7 @@ An independent reviewer (a model), who wrote none of these, read be07a53f and th
 
 The other commits in that range add cases or rules, adapt fixtures or wrap lines. No line of `tests/promises.md` or `tests/further-promises.md` became weaker.
 
-The lead engineer then restored the dropped cases of 03689d92, b0c158d9 and eadb601c, and reworded P425. The reviewer has not read those changes.
+A developer then restored the dropped cases of 03689d92, b0c158d9 and eadb601c, and reworded P425. A later reviewer (a model) read c2b55a62 and found all three cases back, which is **stricter.** Its P425 had lost an alert, which 06292848 restored.
 The looser limits of eadb601c stay, the alert for a run that is too large to check has no test, and the objection to 41dabc9c is open.
 
 ### Changes after 87ae378f
@@ -650,15 +650,15 @@ The rows of P338 and P247 have since got links to those conditions, as the revie
 
 A model that wrote none of these changes gave the verdicts, by reading the diffs. It ran only the old tests of the shared halo, the two discs and the compact satellites against the tracked systems, and pytest's collection of tests.
 
-- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order. Since 065061cf and 86e2978f that loss is a known issue, with expected failures at the old limits, and the discs' centres are checked again, to 0.25 in place of 0.2.
-  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bugs/overlapping-clumps-were-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
+- The tests of `groups`, `centres` and `bound` were fitted to [tracked systems](decisions/tracked-systems.md) ("Fit the tests of systems to tracking"). The scenes and seeds are the same. **Justified in part, and one objection stands.** Naming a satellite that is no peak of density follows from the new method. But a query without `sources` is less accurate than in 0.7, and its limits were widened to fit. A limit that holds with the true IDs given is no replacement. At the first tracking code the old 5% failed in 3 of 10 scenes, by up to 9.2%, and the two discs were listed in the wrong order. Since 065061cf and 86e2978f that loss is a known issue, with expected failures at the old limits, and the discs' centres are checked again, to 0.25 in place of 0.2.
+  - Where a satellite without a label overlaps its host, the old limits hold with its IDs in `sources`. Without them, the limits on masses went from 5% to 10% for compact satellites in cores, and to 7% for the thirty small ones, of which one that overlaps another is named. Two overlapping discs need their masses to 35%, in any order. The old limits of those discs and of one compact satellite are [expected failures](bugs/closed/overlapping-clumps-were-divided-roughly.md). A shared halo must again be steady to 15%, and a satellite in a disc must have its mass to 20%, in place of 160 of its own particles.
   - The three diffuse satellites and the swarm of clumps of 15 particles are tested only with `sources`. They are no longer promised without.
   - The four expected failures became ordinary tests with the same limits. The wide satellite is named, and must now have its own mass too.
   - The test of a branch's cached answers uses a model without galaxy numbers, since a galaxy's group no longer depends on `since`.
 - The tests of groups, series and early spins were fitted to the fixes that followed release 0.7 ("Fit the tests of groups, series and early spins to their fixes"). **Justified in part.** The cored host, the black holes at radius 10 and the early spin became ordinary tests that are as strict or stricter, and the expected failures moved on to harder cases. But the demand that a shared halo's mass stay within 15% from step 15 to 16 was dropped without a word. 065061cf restored it.
 - A branch no longer lists its parent's snapshot of the parting step, so three tests that required this were replaced ("Give the parting step to the branch in the tests of snapshots"). Two in `test_changed_schedules.py` still damage the snapshot of step 10 after the parent's deletion and require the same list back: in one the branch now begins at step 11, and in the other its period covers step 10. `snapshots_test.cpp` checks both sides of the new boundary. The expected failure `test_parents_snapshot_on_another_grid.py` became a stricter test in `test_owed_snapshots.py`. `SpentSeedsTest` went with the dated seeds, and `SpentIdsTest` covers their successor. **Justified,** since a step now has one owner. The new test also demands a 404 for the parent's file.
 - Three tests that demand a quiet `evolve` now pass over its advice to users of yt, which every snapshot about the origin gets ("Fit the tests to the advice on yt and to version 5 of the models"). Any other line still fails them. Two tests name the models' newest version, now 5, and the digest of version 4 is still checked. **Justified.** Only that one line is passed over.
-- Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. **Justified.** Reservation: without the package, yt still wraps one galaxy onto the other, and no test shows that any more. The entry point is checked only by its name, so the tested yt needs an `import`.
+- Four known issues' tests are removed ("Remove the tests of what no file can tell"). Three demanded the refusal of files that equal valid ones byte for byte, which `tests/cli/test_files_with_two_meanings.py` still proves. The fourth demanded a right domain from yt's own reader, which [no file can give](decisions/open-space-in-yt.md). `tests/python/test_yt_frontend.py` demands that count and more of the package's reader. **Justified.** Reservation: without the package, yt still wraps one galaxy onto the other, and no test shows that any more. The entry point is checked only by its name, so the tested yt needs an `import`.
 - The tests of hedged walks went with them ("Remove the tests of hedged walks"): `test_hedged_walks.py`, the campaign `helpers`, `walk_gauge_test.cpp`, three cases of `step_runner_test.cpp` and the simulator's wrong helpers. The tests of the walk itself stay as `outside_walk_test.cpp`, and now walk every range both during and after its owner's pass. The simulator's fault that struck a helper strikes a backup that has just taken over a hot slice, and the faults beside a straggler wait until a step has waited for it, in place of a helper's walk. **Justified** by the deleted mechanism. The walk that stays is now covered by unit tests alone. P153 and P196 only lose that mechanism.
 - The simulator excuses an upload that the pool has ended for room ("Let the simulator judge uploads that end for room"). Before, any such refusal of a submission failed the seed, though P343 promises it. It is now excused once, and only if all uploads ended while disks were filled and no run had advanced beyond its steps in flight for the promised time since a leader began to wait. The operator must then succeed with a second upload. **Justified, with a reservation.** It checks the time that P343 names, which the rejected first excuse did not. It is still a little wider: the referee sees a wait begin but not end, so it also counts up to six further steps, or a standstill with another cause, as waiting.
 - The tests of pools that mix 0.6 with this release became tests across the new wire version ("Test upgrades across the new wire version"). **Justified** by the new wire version. Two copies are what is promised, and with only one other holder left, the second must have been handed over. The excuse for `leave --dir` came in 42e97501, and covers only old servers without a majority.
@@ -681,15 +681,47 @@ A model that wrote none of these changes gave the verdicts, by reading the diffs
 - P146, P278, P280, P284 and P285 follow the tracked systems, in the commit of the product's change. **They promise less,** which the new method justifies: a system without a label must be a peak of density in the step `since`, and in a large run needs more than 100 particles. `bench/catalogue_accuracy.py` now gives both sides the labels, so it is no longer an independent check of finding.
 - P214, P290, P300, P361, P378 and P379 promise more, and the known answer of physics version 12 joins the unchanged older ones. **Stricter.**
 - Tests now hold their ports and their block of loopback addresses ("Hold the tests' ports and addresses"). Nine probed a port and freed it before their server started, and every pool drew its block by chance. No assertion changed. **As strict.**
-- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
+- A flood now runs on one thread, in place of one for each connection ("Run each flood on one thread"). [A thousand threads starved the test itself](trials/runs-of-the-tests.md). The paths, bodies, numbers of connections and assertions are the same. A failed request is no longer excused for having been sent late. **Stricter,** by the excuse that went. Each connection still sends its next request as soon as it has an answer. The rate of requests was not compared.
 - The limits that were widened for overlapping systems without labels are those of 0.7 again ("Restore the limits for overlapping systems without labels"): 5% for compact satellites in cores and for the thirty small ones, and 20% and the right order for two discs. The two expected failures went, since those tests have the same scenes, seeds and limits. The thirty small ones must also be found with no name at all, as in 0.7 ("Demand overlapping small satellites without their names"). **Stricter.** It settles the objection above for these scenes. The diffuse satellites and the swarm still need `sources`.
 - Another model, which wrote none of them, judged the entries from that on the tests' ports onward. It read the diffs since df3b5508, and ran nothing.
 - Four expected failures of `test_tracked_systems.py` became ordinary tests with the same scenes, seeds and limits (f35d9241, a44b7123). The resting galaxy must now also move at under 1 km/s. **Stricter,** but they share their commits with the product's code, against the rule. So do three fixtures that follow a changed interface, two in `systems_test.cpp` and one in `scheduler_test.cpp`, whose limits are the same.
 - The reference of `bench/catalogue_accuracy.py` was changed after it had shown 11 misses among 427 satellites, and that explained ten of them (7b5d02d4). It now repeats its unbinding in the finder's two frames, and takes from the catalogue whose debris a satellite has caught. **Justified, though looser.** The old reference could not count a swallowed satellite, the 5% stay, and the published figure is from fresh seeds. But it now shows only that the finder follows its own definition, and cannot see a capture that is wrong but bound.
 - P319 lets a server without a leader answer about a step, if a majority says that it has missed nothing (ad1379b7). **Justified.** Answers must be as current as before, and the new situation `no-leader`, with its planted bug, demands a 503 from a server that is cut off. It shares its commit with the product's code.
 - The first figures of the new test of counts were replaced before any full run of the tests had used them (d052a2e8). **Accepted,** since three fell and no released limit moved. But the pool's bytes rose from 27.67 to 35.04, and the commit does not say why.
-- After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bug-gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
+- After `simulator_hang_8_s_into_a_large_run` had failed, a witness that only works ahead ceased to prolong the wait (0f018e53). **A true mend, though a partial one.** It changes the product by a rule with no new threshold, and leaves the test's seed, load and bound alone. But [5 of 16 seeds still miss that bound](bugs/open/gaps-pass-their-bound.md), so the one seed that is tested passes partly by chance. An earlier mend (5abd20a2) was dropped because two tests of dead links then failed, and those misses are not mended.
 - The expected failure of a merged group that comes back now passes, and moved with its scene and assertions to `tests/cluster/test_merged_groups.py` ("Test that groups merge once, and record what can still come back"). The tester's scene of three spheres took its place as an expected failure. **Stricter.**
-- A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and [their](a-few-never-return.md#the-model) [entries](takes.md#wrong-guesses) say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
-- The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bugs/merged-groups-came-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **Awaiting review.**
-- `test_shares_stay_bounded_through_the_densest_moment` now runs on the cores that are kept for tests which watch the clock ("Give the test of shares in a collapse room for its eight servers"). It failed once with 108,281 particles on one server, where the limit is 100,000, while the machine's load was about 200. Shares follow the servers' measured speeds, so on crowded cores the test measured the crowd: beside other work, the largest share of four runs was 44,000 to 84,000 before that day's changes, and 56,000 to 70,000 after them. The failed run's log was not kept, so this cause is inferred. The limit, the scene and the seed are the same. Awaiting review.
+- A search of the model with one absent member during a change of members was withdrawn, since it did not end (b7a90ad7). So was a planted bug that the model cannot catch (b22bd01a). **Accepted,** since both were new, and their entries, which were [held back with the code](decisions/takes-and-leases-held-back.md), say so. But they share their commits with the product's code, and that case of the new rule is not model-checked.
+- The expected failure of the three spheres now passes, and moved with its scene, seed and assertions to `tests/cluster/test_merged_groups.py` ("Demand that a nucleus leaves its host's place alone"). The commit before it reworded P280, **which promises less:** a system that is not self-bound in one step may be a group again in a later one, [as it is in other seeds](bugs/closed/merged-groups-come-back.md). It must be listed as absent meanwhile. P297 now promises an answer where it promised a 413. **The test is stricter, but P280 is looser, and that does not close the bug.** One cause was truly mended. But the second sphere still comes back in 3 of 24 seeds, where it did in 5, and the third in 4, as before. Only the finder's own rule says that they were unbound. So the bug is back among the README's known issues. P297 promises more, though no test reaches its 413 at about 30 tiles.
+- `test_shares_stay_bounded_through_the_densest_moment` now runs on the cores that are kept for tests which watch the clock ("Give the test of shares in a collapse room for its eight servers"). It failed once with 108,281 particles on one server, where the limit is 100,000, while the machine's load was about 200. Shares follow the servers' measured speeds, so on crowded cores the test measured the crowd: beside other work, the largest share of four runs was 44,000 to 84,000 before that day's changes, and 56,000 to 70,000 after them. The failed run's log was not kept, so this cause is inferred. The limit, the scene and the seed are the same. **Looser, and not shown to be justified.** The test got easier conditions after one failure, which was neither reproduced nor traced, and its limit already allowed four times an even share for a busy machine. The cause is plausible, the eight runs show no regression, and no promise names this limit. Uneven speeds are now left to the balancer's unit tests, and we do not know that the one failure was no fault of the product.
+- `KickCodec.PredictionsFollowTheParticlesThroughAMigration` compares codes, since `predict_kicks` went into the encoder (9d5728b6). **As strict.** The inputs and the expected predictions are the same, and since the code is lossless, equal codes of the same kicks need equal predictions. It shares its commit with the product's code, against the rule.
+- `RemoteCells.ASecondCopyOfASharedBucketTakesNoCellAway` delivers a reply's outline and its details (a231b429). Other fixtures follow the new arguments of `generate`, `round_kicks`, `applied` and `finish`. **As strict.** No assertion or limit changed.
+- The recorded counts were written anew six times. Work fell from 355 to 257 and the pool's bytes from 35.04 to 25.54, which is **stricter.** Its messages rose from 30.74 to 37.65, which is **looser by 22%,** in steps that passed the test's 3%. [A closer forecast](decisions/fewer-bytes-in-a-step.md) and the leaner walk took about 9%, with fewer bytes in return. [Outlines](decisions/the-last-server.md) took the rest, and 3.5% more bytes. **That part is not yet justified by a measurement,** since they were not timed by themselves on an ordinary network. The commits name the changes, but hardly the reason for each rise, and 4d0376f7 gives none.
+- The known answer of physics version 12 changed with its kicks and its walk (22014577, ab872bf6, bf65783c). **Justified,** since no release has that version. The answers of versions 4 to 11 are unchanged, version 11 gained the digest of a large run, and the tests of accuracy keep their limits and gain clumps, rings and shells.
+- The expected failure of the woken server became an ordinary test with the same scene and assertion, and the simulator gained `woken-after-a-deletion` (0a8bdb00). **Stricter,** but it shares its commit with the product's code.
+- P322 charges "at most" 10 ms a megabyte (ed76101f). **Justified, though it promises less.** It follows the measured price that the guide on limits already stated, and no test changed. P49 and the tests of the OpenAPI document cover two more queries, which is **stricter.**
+- The README's line on potentials beside heavy particles now begins at 65,536 of them, where it began at 10,000, and admits 10% where it said 3%. **Accurate,** by [the measurements](decisions/energy-and-the-sky.md#tiles). The bug stays listed.
+- Two tests that no release has had were recast with the product's code. That of an accelerating frame compares the field with the change of velocity, and no longer with the second difference of the places, at the same limit (58c3cb24). **Slightly looser,** as a followed frame's velocity is no longer the derivative of its place. That of a box's wrong guess at the displacement became two (0ecff94f). **Looser:** none now checks the forces after such a guess, or asserts that a second attempt was made.
+- The reference of `test_stripped_satellites_against_direct_unbinding` now repeats its unbinding until the frame no longer changes, where it stopped after two passes ("Let the reference for stripped satellites settle"). A leaner walk changed the bits of the scenes, and `bound` then lay 22% and 20% above the reference for two barely bound remnants. Programs from before and after that walk and the unbinding by subtraction give the same masses for those scenes. The reference had not settled: further passes take it from 119 to 134 particles and from 365 to 404, where `bound` has 136 and 400, and the masses then differ by 3% and 4%. The reference still takes nothing from the product, and the seeds and limits are the same. Such remnants do depend on their frame: one that is weighted by mass gives 20% less than `bound` for the first, and 9% more for the second. **Justified, and as strict.** A reference that has not settled is wrong, the new rule of stopping does not look at the product, and the change is a commit of its own. Reservations: it followed a failure, nothing asserts that 20 passes suffice, and the tests of `groups` and two benchmarks still stop after two.
+- The guide on validation gives version 12 larger errors on the merger than version 11. **No promise changed,** since the limits of 1e-3 and 5e-3 stay.
+- A model that wrote none of these changes judged the entries from that on the three spheres onward. It read the diffs since 426e7306, and ran nothing.
+- The failure of the test of shares in a collapse was reproduced after that review. On four cores under a load of 170, the build from before the change exceeded the limit in three of four runs, with 102,000 to 126,000 particles, and it did so in the first step, before any collapse. So the measured speeds cause it. The newer build exceeded the limit in one of four. **The mark is justified in part.** These figures show that the failure is no regression and needs no collapse, and the code agrees: the first shares follow one short probe of each server's speed, and a pool of under 32 has no ceiling on a share. But the reviewer had only this account, since no log or command was committed, and no run with equal speeds isolates the cause. The test is still looser. A crowded machine can give one of eight servers over half of the particles, and no test judges that now.
+- Two tests that demanded a bug's symptom were replaced ("Stop demanding a missing well and a host that its nucleus inherits"). `test_an_answer_says_how_deep_a_well_of_the_crowd_it_can_lack` wanted an error of over 0.4% and the field `missing_well`. Its scene and seed now must be within 0.4%, in `test_no_well_is_missing_however_many_particles_there_are`. `test_the_catalogue_says_why_a_system_is_absent` wanted the second sphere to be unbound in step 26, with the third as its heir. It now must be listed there, and a second seed shows a system that is absent because it is not self-bound. P297 promises more, and P280 protects a host from its nucleus in more cases. **Justified, and stricter.** Both old assertions demanded a wrong answer, the scenes and seeds stay, and 33c20be2 is a commit of its own. No release had `missing_well`. There are three reservations.
+  - By the bug's entry, the second seed's third sphere crosses `min_count` twice, so it has not simply dissolved. The test looks at three steps in which it is absent, so it records what the product says, and no independent truth.
+  - P280 was reworded in the commit of the product's change (5c288ec1). It gained the dense satellite, but lost the sentence that a host with a whole core keeps its place against any satellite. That sentence's test stays. Groups can still leave the list and return, in four of 24 seeds. The README no longer calls this a bug, and the changelog states it as a narrower promise.
+  - P297's "any number" is tested up to about 600,000 particles with heavy ones among them. [The estimate for a hundred million in clumps](decisions/energy-and-the-sky.md#corrections) is half an hour on one server, and the guide said "minutes". It has given that estimate since 133db11f.
+- P46 no longer holds across a branch that removes a `sample` (40b001c6). **Justified, though it promises less.** Smaller samples would otherwise be empty, no run of 0.7 is affected, and a new test checks both sides. **Objection:** it shares its commit with the product's code, had no entry here, and was not among the changelog's narrower promises. 133db11f added it there.
+- Three referees of the simulator treat an edited branch's first step as an upload (714437f5). **As strict** for every older kind of run, whose conditions have the same values. An edited branch owes one more snapshot, and cannot be restored from its parent. Only two staged situations make such branches, and the random storms make none.
+- `APickTakesExactlyTheSelectedParticlesEvenInPieces` makes half of its 100 trials without a table of IDs (4a7fe6bc), and the helper that spoils an upload takes a step, with the old one as its default (714437f5). **As strict.** The first covers the product's new path with the same assertions. Both share their commits with the product's code.
+- The mends of version 12's accuracy (180b3e8c, 60e74d50) change no existing test, and the test that failed after the first was met by mending the product. **Objection:** they change the bits of large runs, and no test noticed. The known answers have at most 4,200 particles, and `test_large_runs_keep_their_bits` ends at version 11. So nothing held P114 for large runs of version 12. e51231e0 then added that digest, which **settles it.**
+- The simulated day gained options for its faults, guests and particles (7e26ad50). **As strict.** The defaults have the old values, and draw the same faults.
+- The campaign `takes` became `recoveries`, and `absences` was removed (73917d9d). No release had either. **Justified in part.** The eight faults keep their rounds and waits, and now strike when an epoch ends, since takes are held back. The listed seeds changed too, but the old ones had passed. **Objection:** the outage with nine restored machines and one absent server lets the pool wait, so it also tested this release, and it went. So did the waking server on the ordinary network. The commit had no entry here. c6091ccb restores both faults.
+- The fixture `TablesOfIds` advances its clock between slices (3033f8aa). **As strict,** with the same assertions and one more case. It shares its commit with the product's code.
+- A model that wrote none of these changes judged the entries from that on the reproduced failure onward. It read the diffs since 32c629ae, and ran nothing. The other changes to tests in that range add cases, or mend links and comments.
+
+## An upgraded server was asked before it listened
+
+`test_no_server_of_0_6_has_a_part_in_an_upgraded_servers_analysis` failed once, with a refused connection. It took a line about the protocol's version in the new server's log as a sign that this server was up.
+The network's thread wrote that line at 39.859 s, and the server said that it listened for HTTP at 39.864 s. Nothing promises that a server answers while it starts.
+The test now also waits for that second line. It still asks once, and still demands a 503.
+
+**Justified, and as strict,** by the verdict of a model that did not write it and ran nothing. The server logs that line only after it has opened its HTTP port, so the old wait was a race in the test. The assertion is the same, and a21affa3 is a commit of its own.

@@ -1,5 +1,5 @@
 // The packages' bin/driftwell. It starts the real program with the C library that the package brings, so that the
-// system's own may be of any age. It is linked statically. See journal/running-on-older-systems.md.
+// system's own may be of any age. It is linked statically. See journal/decisions/running-on-older-systems.md.
 #include <err.h>
 #include <libgen.h>
 #include <stdio.h>

@@ -9,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+from day import long_day
 from day.plan import Plan, read_start
 from pool_client import Connection, Pool, PoolError
 from researchers import Load
@@ -139,10 +140,14 @@ def play(options, starts_day, around_day=contextlib.nullcontext()):
 
 
 def _run_day(options, plan, pool, answers, starts_day, around_day):
-    pool.command("submit", "--pool", pool.folder, "--ic", plan.model, "--keep-every", plan.keep_every)
+    if plan.is_long:
+        long_day.submit_second_run(pool, plan)
+    pool.command("submit", "--pool", pool.folder, "--ic", plan.model, "--keep-every", plan.keep_every,
+                 *(long_day.snapshot_flags(plan) if plan.is_long else []))
     with CommitRecorder(pool, options.logs / "commits.jsonl") as recorder:
         wait_until(lambda: recorder.newest >= plan.warm_up_steps, f"step {plan.warm_up_steps}")
         load = Load(pool, plan.seed, plan.researchers, plan.load, plan.is_busy) if plan.researchers else None
+        watch = plan.is_long and long_day.Watch(pool, options.logs / "watch.jsonl", recorder.newest)
         if starts_day:
             options.start_file.write_text(str(time.time() + 1))
         progress(f"Ready at step {recorder.newest}. The day starts at the time in {options.start_file}")
@@ -155,7 +160,7 @@ def _run_day(options, plan, pool, answers, starts_day, around_day):
         time.sleep(max(0, start - time.time()))
 
         result = dict(start=start, client_late_s=round(time.time() - start, 1))
-        with around_day:
+        with around_day, watch.running() if watch else contextlib.nullcontext():
             if load:
                 result["queries"] = load.play(start + plan.seconds - time.time(), answers_folder=answers)
                 load.write_log(options.logs / "queries.tsv")

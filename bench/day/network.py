@@ -1,7 +1,7 @@
 """A wide-area network on one machine. It needs root.
 
 Each host is a network namespace whose only way out is a TUN device. Not every kernel has netem, so a program of our
-own, bench/forwarder, carries the packets between the devices. journal/an-ordinary-network.md has the reasons.
+own, bench/forwarder, carries the packets between the devices. journal/trials/an-ordinary-network.md has the reasons.
 """
 
 import collections

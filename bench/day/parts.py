@@ -1,7 +1,18 @@
-"""Divides the time of a day into named parts that add up to the whole. docs/concepts/performance.md explains each part.
+"""Divides the time of a day into named parts that add up to the whole.
 
 Every step is charged what the mean calm step took. A step that is not calm has one cause, which is charged the
 difference. Time that lies in no step's interval has parts of its own.
+
+    ideal, mean_server, slowest_server, hops    The mean calm step: the ideal step, the mean server's busy time beyond
+                                                that, the slowest server's beyond that, and the rest.
+    large_moves              Steps in which 5% of all particles migrate on top of the usual ones.
+    first_steps              An epoch's first three steps, which include loading slices.
+    no_forecast              Steps whose waits show that they had no forecast of migrants.
+    indexing                 Steps that write three times the usual bytes, as indexing and compaction do.
+    between_epochs           Noticing a fault, the work that was lost, and the election.
+    epochs_without_a_step    From the first to the last opening of an epoch within one gap between commits.
+    commit_delay             How much further the commits fell behind the steps.
+    edges                    The unfinished last gap, less the part of the first gap that lay before the day.
 """
 
 import dataclasses

@@ -24,6 +24,7 @@ SLOW_CPU = (0.1, 0.5)
 SLOW_DISK_MIB_S = 10
 GUEST_STAYS_S = (30, 120)
 GUEST_AWAY_S = (25, 60)  # A guest that is told to leave may take 20 s.
+COLLIDING_ORBIT = "impact=0,separation=30"  # The nuclei meet at about the time 0.07.
 
 FAULT_KINDS = ("pause", "kill", "power-loss", "slow-cpu", "slow-disk")
 DISK_FAULTS = ("power-loss", "slow-disk")
@@ -69,6 +70,7 @@ class Plan:
     faults: list
     is_busy: bool = False
     is_traced: bool = False
+    is_long: bool = False
     guests: list = dataclasses.field(default_factory=list)  # They add no particles, and have no faults.
 
     @property
@@ -81,7 +83,7 @@ class Plan:
 
     @property
     def model(self):
-        return f"merger:n={self.n},seed={self.seed}"
+        return f"merger:n={self.n},seed={self.seed}" + (f",{COLLIDING_ORBIT}" if self.is_long else "")
 
     @property
     def mean_speed(self):
@@ -170,6 +172,7 @@ def draw(options):
                 keep_every=options.keep_every, warm_up_steps=options.warm_up_steps,
                 researchers=options.researcher_count if options.researchers else 0, load=options.load, servers=servers,
                 is_busy=options.busy, is_traced=getattr(options, "trace", False), guests=guests,
+                is_long=getattr(options, "long", False),
                 links=draw_links(sites, stream("links")) if options.delays else [],
                 faults=draw_faults(count, options.seconds, options.fault_every, stream("faults"))
                 if options.faults else [])

@@ -11,6 +11,7 @@ import subprocess
 import threading
 
 from day import critical_path, network, parts, waits
+from day.growth import GrowthReport
 from day.logs import ServerLogs
 from day.plan import Plan
 from day.timeline import Timeline
@@ -59,6 +60,8 @@ class Report:
             self._print_lag()
         self._logs.print(self._plan, self._commits, self._result["start"])
         waits.print_causes(self._folder, self._plan, self._result["start"], self._logs.openings)
+        if self._plan.is_long:
+            print(GrowthReport(self._folder, self._result["start"], self._plan.seconds).describe(self._commits))
 
         self._sum_up_plan()
         self._summary += notes

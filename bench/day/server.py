@@ -14,6 +14,7 @@ import subprocess
 import time
 
 from day.disk import LoopDisk
+from day.growth import GrowthRecorder
 from day.plan import DISK_FAULTS, DRAIN_S, SLOW_DISK_MIB_S, Plan, read_start
 from day.usage import UsageRecorder
 from day.wander import share_at
@@ -64,6 +65,7 @@ class Supervisor:
         self._process = None
         self._throttle = None
         self._usage = UsageRecorder(self._logs / f"{self._name}.usage") if plan.is_traced else None
+        self._growth = plan.is_long and GrowthRecorder(self._logs / f"{self._name}.growth", options.data / "server")
         self.is_ending = False
 
     def record(self, event, **details):
@@ -104,8 +106,9 @@ class Supervisor:
         speed = min(self._server.speed, fault.speed) if kind == "slow-cpu" else self._server.speed
         speed = speed * share_at(self._server.wander, now_s) if now_s < self._plan.seconds + DRAIN_S else 1
         self._throttle.speed = 0 if kind == "pause" else speed
-        if self._usage and now_s >= 0:
-            self._usage.sample_if_due(self._process.pid)
+        for recorder in (self._usage, self._growth):
+            if recorder and now_s >= 0:
+                recorder.sample_if_due(self._process.pid)
 
     def _start(self):
         with open(self._logs / f"{self._server.name}.log", "a") as log:

@@ -147,8 +147,11 @@ class Timeline:
     def _costs(self, turn: Turn, start: float, end: float) -> dict[str, float]:
         """Divides that time into the step's CPU time at the server's speed, the rest of its jobs, and waits."""
         at_work = sum(time_s for state, time_s in turn.states(start, end).items() if state.startswith("at work"))
-        cpu_s = self._usage[turn.index].between(start, end).get("the step", 0) / self._plan.machines[turn.index].speed
-        return dict(computing=min(cpu_s, at_work), displaced=max(0, at_work - cpu_s), waiting=end - start - at_work)
+        used = self._usage[turn.index].between(start, end)
+        computing = min(at_work, used.get("the step", 0) / self._plan.machines[turn.index].speed)
+        stolen = min(at_work - computing, used.get("taken by the host", 0))
+        return dict(computing=computing, stolen=stolen, displaced=at_work - computing - stolen,
+                    waiting=end - start - at_work)
 
     def why_last(self, phase: str) -> Iterator[tuple[str, float, Turn]]:
         """For each round, the largest cause of the last server's lateness, and its seconds behind the nine tenths."""
@@ -162,7 +165,8 @@ class Timeline:
             usual_s = statistics.median(cost["computing"] for (_, index), cost in costs.items() if index == last.index)
             causes = {"more computing than it usually has": own["computing"] - usual_s,
                       "a share that is always too large": excess["computing"] - (own["computing"] - usual_s),
-                      "other threads or the host took its core": excess["displaced"],
+                      "the host took its core": excess["stolen"],
+                      "other work took its core": excess["displaced"],
                       "waiting for others": excess["waiting"]}
             _, most_s, all_s = each.ends_of(phase)
             largest = max(causes, key=lambda cause: causes[cause])
@@ -191,7 +195,7 @@ class Timeline:
         for speed in sorted({server.speed for server in self._plan.servers}, reverse=True):
             used = (self._usage[turn.index].between(start, end) for turn, start, end in spans
                     if self._plan.machines[turn.index].speed == speed)
-            lines.append(f"  The cores of speed {speed:g}: {self._shares(used)}")
+            lines.append(f"  The cores of speed {speed:g}: {self._shares(used) or 'they had no part in the step'}")
         for phase in (PHASES[1], PHASES[-1]):
             lasts = list(self.why_last(phase))
             lines.append(f"Why the last of '{phase}' was last, with the rounds and their mean seconds behind the 90%:")

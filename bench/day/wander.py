@@ -1,4 +1,4 @@
-"""The wandering speed of a virtual machine on a shared host. journal/parts-of-the-day.md has the fit."""
+"""The wandering speed of a virtual machine on a shared host. journal/trials/parts-of-the-day.md has the fit."""
 
 import math
 import random

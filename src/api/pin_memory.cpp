@@ -88,7 +88,7 @@ Route PinMemory::route() {
   return {"GET", kPinsPath, Role::administrator, [this](const HttpRequest& request) {
             Parameters parameters(request);
             // Off by default, since every server has much the same list. Turn it on for a few of them. The gain was not
-            // measured. See journal/bug-false-steps-outlast-a-revocation.md.
+            // measured. See journal/bugs/open/false-steps-outlast-a-revocation.md.
             const bool lists_pins = parameters.whole("pins", 0, 1) == 1U;
             parameters.finish();
             const auto list = [this](const List& shared) {

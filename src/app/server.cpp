@@ -249,7 +249,10 @@ class Server {
       return is_signed_by_server(signer.credential(), text, signature);
     };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
-    node.on_appended_config = [this](const pb::ClusterConfig& config) { credentials_.access().add_notes(config); };
+    node.on_appended_config = [this](const pb::ClusterConfig& config) {
+      credentials_.access().add_notes(config);
+      appended_notes_ = config.notes();
+    };
     node.on_dismissed = [this](const pb::Decommission& order) { obey(order); };
     node.on_plan = std::bind_front(&OwnerLog::add, &owner_log_);
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
@@ -287,7 +290,7 @@ class Server {
     loop_.after(wait, [this] {
       pass_on_records_later();
       if (leaderless()) return;
-      for (const pb::Command::Note& note : credentials_.access().missing_from(*node_->view()->config)) {
+      for (const pb::Command::Note& note : credentials_.access().to_pass_on(*node_->view()->config, appended_notes_)) {
         pb::Command command;
         *command.mutable_note() = note;
         node_->command(command, [](const pb::Reply&) {});
@@ -319,6 +322,7 @@ class Server {
     http.limits = HttpLimits::for_server(usable_memory_bytes(config_), max_open_files());
     http.limits.threads = max_threads_for_requests();
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
+    http.step_is_late = [this] { return workers_.step_is_late(); };
     http.metered_cores = config_.threads * query_config().cpu_share;
     http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};
     http.is_search = searches_for_systems;
@@ -436,6 +440,7 @@ class Server {
   std::optional<Node> node_;
   std::optional<HttpServer> http_;
   std::shared_ptr<const pb::ClusterConfig> observed_config_;
+  google::protobuf::Map<std::string, std::string> appended_notes_;  // Of the newest configuration, committed or not.
   bool leaving_ = false;
 };
 

@@ -539,6 +539,18 @@ TEST(Balancer, ADrainingServerIsSoonFree) {
   }
 }
 
+TEST(Balancer, NoPlaceIsKeptForAGuestThatLeaves) {
+  for (const bool is_guest : {true, false}) {
+    PoolModel pool({.servers = 28, .labs = 4, .noise = 0});
+    pool.servers()[9].traits.is_guest = is_guest;
+    run(pool, 60);
+    pool.servers()[9].traits.draining = true;
+    pool.add_server(1).traits.is_guest = true;
+    run(pool, 15);
+    EXPECT_EQ(pool.runs_each() == 1, is_guest);  // A member's slices stay on loan, since it may only be restarting.
+  }
+}
+
 TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   PoolModel pool({.servers = 9, .labs = 3});
   pool.servers()[2].traits.memory_bytes = 260 * 500'000;

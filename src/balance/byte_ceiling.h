@@ -1,5 +1,5 @@
 // A server's bytes grow with its particles, but its link is no faster because its cores are, or because its region is
-// cheap. So in a large pool no server owns much more than the faster ones usually do (journal/the-busiest-server.md).
+// cheap. So in a large pool none owns much more than the faster servers do (journal/decisions/the-busiest-server.md).
 #pragma once
 
 #include "balance/draft.h"

@@ -1,5 +1,5 @@
 // The balancer's tuned constants. "The model" is tests/support/pool_model.h, and the measurements behind the values
-// that come from it are in journal/four-stage-balancer.md and journal/balancing-noisy-machines.md.
+// that come from it are in journal/decisions/four-stage-balancer.md and journal/decisions/balancing-noisy-machines.md.
 #pragma once
 
 #include <cstddef>
@@ -164,7 +164,7 @@ inline constexpr double kDoubtWeight = 0.7;   // How much of the gain that error
 inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less time than this.
 inline constexpr double kMinNoise = 0.02;
 // A pool of so many servers, with this much noise, is turbulent. Real ones under queries have 0.15 to 0.25. There a
-// large move must be the best choice in so many plans of one epoch in a row (journal/what-faults-cost.md).
+// large move must be the best choice in so many plans of one epoch in a row (journal/trials/what-faults-cost.md).
 inline constexpr size_t kFewestTurbulentServers = 32;
 inline constexpr double kTurbulentNoise = 0.12;
 inline constexpr int kPlansForALargeMove = 8;
@@ -214,7 +214,7 @@ inline constexpr double kRepeatPenalty = 0.9;    // For each other slice of the 
 inline constexpr double kStrangerPenalty = 0.6;  // If it is no partner of the owner yet, both get one more peer.
 inline constexpr double kTakeoverPenalty = 5;    // For each step's time that it would gain by taking the slice over.
 // A backup is replaced if another is this much better. In a turbulent pool the servers' fair shares keep changing, and
-// a copy is soon out of date (journal/who-is-last.md).
+// a copy is soon out of date (journal/trials/who-is-last.md).
 inline constexpr double kWorthACopy = 0.35;
 inline constexpr double kWorthACopyIfTurbulent = 1.6;
 // Looking at a few servers at random does nearly as well as looking at all servers of a large pool.

@@ -342,11 +342,11 @@ void add_access_commands(CLI::App& app) {
   add_pool_option(token, options->pool)->required();
   token.add_option("name", options->name, "Whom it is for");
   // Off by default, since researchers only read. Turn it on for a second operator, who can then control the pool
-  // without its own key. The gain was not measured. See journal/signed-commands.md.
+  // without its own key. The gain was not measured. See journal/decisions/signed-commands.md.
   CLI::Option* const for_operator =
       token.add_flag("--operator", options->for_operator, "Also make a key with which to control the pool");
   // Off by default, since researchers only read. Turn it on for one who is to run simulations in the pool's idle time.
-  // See journal/submitters.md.
+  // See journal/decisions/submitters.md.
   token.add_flag("--submitter", options->for_submitter, "Also make a key that can submit runs, and change only those")
       ->excludes(for_operator);
   token.add_option("--cores", options->cores, "The most cores that a submitter's runs keep busy (default: no limit)")
@@ -377,7 +377,7 @@ void add_access_commands(CLI::App& app) {
   revoke.add_flag("--undo", options->undo, "Let the server or the lab join again");
   // Off by default, since a pool without a majority stops for good. Turn it on during an attack, when the list of
   // members may itself be false: the revocation then goes through. The gain was not measured. See
-  // journal/checking-the-configuration.md.
+  // journal/decisions/checking-the-configuration.md.
   revoke.add_flag("--force", options->force, "Revoke even if the other servers seem to be no majority");
   revoke
       .add_option("--check-for", options->check_for_s,

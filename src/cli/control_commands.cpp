@@ -214,13 +214,13 @@ void add_control_commands(CLI::App& app) {
   removing.add_option("--invitation", options->invitation, "With this file, a lab removes a stopped server of its own");
   removing.add_option("server", options->server, "Its name")->required();
   // Off by default, since it may give up the last copy of a step. Turn it on when the server's disk is gone for good:
-  // the removal then ends without it. The gain was not measured. See journal/removing-a-server.md.
+  // the removal then ends without it. The gain was not measured. See journal/decisions/removing-a-server.md.
   removing.add_flag("--force", options->force, "Remove the server even if it may have the last copy of a step");
   removing.callback([options] { send_away(*options, true); });
   CLI::App& pardoning = *app.add_subcommand("pardon", "Let a server that was caught computing wrongly work again");
   add_pool_option(pardoning, options->pool)->required();
   // Off by default, since it also puts a truly faulty machine back to work. Turn it on after an attack, to clear all
-  // false bars and alerts at once. The gain was not measured. See journal/harm-that-outlives-a-revocation.md.
+  // false bars and alerts at once. The gain was not measured. See journal/decisions/harm-that-outlives-a-revocation.md.
   pardoning.add_flag("--all", options->all, "After an attack: pardon every server, and withdraw every alert")
       ->excludes(pardoning.add_option("server", options->server, "Its name"));
   pardoning.callback([options] { pardon(*options); });

@@ -1,14 +1,13 @@
 // `driftwell evolve`: the steps of a run in one process, with nothing stored but the snapshots asked for.
 #include <tbb/global_control.h>
-#include <tbb/info.h>
 #include <tbb/task_arena.h>
 
 #include <cmath>
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/evolve_box.h"
 #include "cli/flags.h"
-#include "cli/physics_options.h"
 #include "cli/step_printer.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "dynamics/serial_run.h"
@@ -20,21 +19,8 @@ namespace {
 
 using Clock = StepPrinter::Clock;
 
-constexpr const char* kNoOutput = "/dev/null";
 // An end time this close to a step's time means that step, so that rounding in the division does not add another.
 constexpr double kEndToleranceInSteps = 1e-6;
-
-struct EvolveOptions {
-  PhysicsOptions physics;
-  std::optional<uint64_t> steps;
-  std::optional<double> end_time;
-  uint64_t snapshot_every = 0;
-  std::string out;
-  uint64_t particles_per_file = 0;
-  int threads = tbb::info::default_concurrency();
-  bool forces = false;
-  bool json = false;
-};
 
 Particles load(const InitialConditions& initial) {
   Particles particles;
@@ -153,7 +139,7 @@ std::string pause_before(const pb::Commit& coarse, Particles particles, const Ev
   const double dt = initial.physics.dt;
   const std::string flags =
       fmt::format("--dt {:.2g}, or with --dt {} to accept the error", std::copysign(coarse.advised_dt(), dt), dt);
-  if (options.out == kNoOutput) return "Start again with " + flags;
+  if (!options.writes()) return "Start again with " + flags;
   const uint64_t step = coarse.step() - 1;
   Physics reversed = initial.physics;
   reversed.dt = -dt;
@@ -170,19 +156,14 @@ std::string pause_before(const pb::Commit& coarse, Particles particles, const Ev
 void evolve(const EvolveOptions& options) {
   const Clock::time_point started = Clock::now();
   if (!options.steps && !options.end_time) throw InputError("--steps or --until is required");
-  const bool writes = options.out != kNoOutput;
+  const bool writes = options.writes();
   if (!writes && options.snapshot_every > 0) throw InputError("--snapshot-every needs a file's name for --out");
 
   const InitialConditions initial = options.physics.resolve();
   const Physics& physics = initial.physics;
   const uint64_t last_step = choose_last_step(options, initial);
   const SnapshotOptions last_snapshot = describe_snapshot(options, initial, last_step);
-  if (writes) {
-    const SnapshotWriter trial(options.out, last_snapshot);  // A bad path is refused before the work, not after it.
-    const uint64_t each = options.particles_per_file;
-    for (uint64_t part = 1; each > 0 && part * each < initial.count; ++part)
-      require_replaceable_part(options.out, part);
-  }
+  if (writes) require_writable_snapshot(options.out, last_snapshot, initial.count);  // Before the work, not after it.
   if (options.snapshot_every > 0) require_free_series(options, last_step);
 
   SerialRun run(physics, load(initial));
@@ -214,7 +195,7 @@ void evolve(const EvolveOptions& options) {
 void add_evolve_command(CLI::App& app) {
   const auto options = std::make_shared<EvolveOptions>();
   CLI::App& command = *app.add_subcommand("evolve", "Compute steps in one process, and write the last as a snapshot");
-  options->physics.add_to(command)->required();
+  options->physics.add_to(command, &options->box)->required();
   CLI::Option* steps =
       command.add_option("--steps", options->steps, "The step to stop at; the initial conditions are step 0")
           ->check(whole_number(0, INT64_MAX));
@@ -222,7 +203,7 @@ void add_evolve_command(CLI::App& app) {
       ->type_name("TIME")
       ->excludes(steps);
   // Off by default, since each snapshot is a whole file. Turn it on for a time series, or to be able to go on after a
-  // crash. The gain was not measured. See journal/bugs/series-overwrote-snapshots.md.
+  // crash. The gain was not measured. See journal/bugs/closed/series-overwrote-snapshots.md.
   command.add_option("--snapshot-every", options->snapshot_every, "Also write every K-th step, as NAME_000100.hdf5")
       ->type_name("K")
       ->check(whole_number(1, INT64_MAX));
@@ -235,14 +216,16 @@ void add_evolve_command(CLI::App& app) {
   command.add_option("--threads", options->threads, "Compute threads (default: one for each core)")
       ->check(whole_number(1, kMaxThreads));
   // Off by default, since it takes one more force calculation and a larger file. Turn it on to check the accuracy of
-  // the forces, or to study potentials. The gain was not measured. See journal/bugs/gravity-rounded-away.md.
+  // the forces, or to study potentials. The gain was not measured. See journal/bugs/closed/gravity-rounded-away.md.
   command.add_flag("--forces", options->forces, "Add Acceleration and Potential to the snapshot");
   // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
   // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print a line of JSON for each step");
   command.callback([options] {
     const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, options->threads);
-    tbb::task_arena(options->threads).execute([&] { evolve(*options); });
+    tbb::task_arena(options->threads).execute([&] {
+      options->box.is_given() ? evolve_box(*options) : evolve(*options);
+    });
   });
 }
 

@@ -32,7 +32,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--step", options->step, "The step (default: the newest)")->check(whole_number(0, INT64_MAX));
   // Off by default, since the forces are not stored and must be computed: for 8 million particles that export took 19
   // to 40 s of CPU. Turn it on to check their accuracy, or to study potentials. The gain was not measured. See
-  // journal/local-runs.md.
+  // journal/decisions/local-runs.md.
   command.add_flag("--forces", options->forces, "Add accelerations and potentials");
   command.add_option("--force-batch", options->force_batch, "Particles in memory at a time, for --forces")
       ->capture_default_str()
@@ -40,7 +40,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--particles-per-file", options->particles_per_file, "Write several files, of at most this size")
       ->check(whole_number(1, INT64_MAX));
   // Off by default, since the file may travel on to someone who sees no warning. Turn it on to study the fault.
-  // There is no gain to measure. See journal/rechecks.md.
+  // There is no gain to measure. See journal/decisions/rechecks.md.
   command.add_flag("--allow-wrong", options->allow_wrong, "Write the step even if a recheck has found it wrong");
   command.callback([options] {
     if (options->forces) ::mallopt(M_MMAP_THRESHOLD, kLargeBlockBytes);

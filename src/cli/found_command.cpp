@@ -87,14 +87,14 @@ void add_invite_command(CLI::App& app) {
   command.add_option("--expires", options->lifetime_s, "How long it can be used, such as 90m or 12h (default: 7d)")
       ->transform(duration_in_seconds());
   // Off by default, since a lab's size is seldom known in advance. Turn it on so that a stolen invitation cannot enrol
-  // a majority. The gain was not measured. See journal/invitations.md.
+  // a majority. The gain was not measured. See journal/decisions/invitations.md.
   command
       .add_option("--servers", options->max_servers,
                   "The most servers that the lab may enrol (default: less than half, beside three other labs)")
       ->check(whole_number(1, kAnyNumberOfServers));
   // Off by default, since the operator may not know a lab's addresses. Turn it on whenever they are known, so that
   // HTTPS clients accept the lab's servers at once. The gain was not measured. See
-  // journal/bugs/lab-poses-as-any-host.md.
+  // journal/bugs/closed/lab-poses-as-any-host.md.
   command
       .add_option(
           "--hosts", options->hosts,

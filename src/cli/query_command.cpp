@@ -295,7 +295,7 @@ void add_query_command(CLI::App& app) {
   command.add_option("--steps", options->steps, "For a series: its steps, as FIRST:LAST:EVERY");
   command.add_option("--follow", options->follow, "For a series: move with galaxy=NUMBER or group=ID");
   // Off by default, since a query should print its answer. Turn it on for a series that takes hours or follows a live
-  // run, so that no command has to stay open. There is no gain to measure. See journal/series-through-time.md.
+  // run, so that no command must stay open. There is no gain to measure. See journal/decisions/series-through-time.md.
   command.add_flag("--no-wait", options->no_wait, "For a series: only order it, and print its ID");
   command.footer(
       "Examples (docs/reference/api.md lists every parameter):\n"

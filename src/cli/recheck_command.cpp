@@ -71,7 +71,7 @@ void add_recheck_command(CLI::App& app) {
   add_pool_option(command, options->pool)->required();
   add_run_option(command, options->run, "The run (default: the operator's last one that has committed a step)");
   // Off by default, since it does the opposite of the command. Turn it on to give the pool's time back to its runs.
-  // See journal/rechecks.md.
+  // See journal/decisions/rechecks.md.
   command.add_flag("--cancel", options->cancel, "Call the recheck off; the steps that it has confirmed stay sound");
   command.callback([options] { recheck(*options); });
 }

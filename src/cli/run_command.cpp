@@ -411,7 +411,7 @@ void add_run_command(CLI::App& app) {
   command.add_flag("--print-link", options->print_link, "Print a link to the page, with the secret token in it");
   // Off by default, since anyone who reaches the ports could then pose as a server. Turn it on only on a machine of
   // your own, such as for a measurement. It cuts the CPU time of a megabyte on the links from 1.31 to 0.61 ms. See
-  // journal/cost-of-tls-and-audits.md.
+  // journal/trials/cost-of-tls-and-audits.md.
   command.add_flag("--no-tls", options->no_tls, "Leave the links between the servers unencrypted");
   command.callback([options] { run(*options); });
 }

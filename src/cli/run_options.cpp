@@ -39,16 +39,16 @@ void RunOptions::add_to(CLI::App& command) {
   command.add_option("--copies", copies, "Machines that store each step (default 2)")
       ->check(whole_number(2, kMaxCopies));
   // Off by default, since kept steps take room on the disks. Turn it on to query earlier steps at once, without a
-  // replay. The gain was not measured. See journal/copies-of-kept-steps.md.
+  // replay. The gain was not measured. See journal/decisions/copies-of-kept-steps.md.
   command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")
       ->check(whole_number(0, kMaxSteps));
   // Off by default, since the pool plans a budget from its disks. Turn it on to leave more of them to other runs. The
-  // gain was not measured. See journal/planning-disk-space.md.
+  // gain was not measured. See journal/decisions/planning-disk-space.md.
   command.add_option("--keep-bytes", keep_bytes, "The pool's disk budget for kept steps, such as 200GB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");
   // Off by default, since the files take room on the disks. Turn it on for tools that read GADGET files. The gain was
-  // not measured. See journal/everything-counts-against-disk.md.
+  // not measured. See journal/decisions/everything-counts-against-disk.md.
   command.add_option("--snapshot-every", snapshot_every, "Write a GADGET HDF5 snapshot of every k-th step")
       ->check(whole_number(0, kMaxSteps));
   command.add_option(
@@ -56,7 +56,7 @@ void RunOptions::add_to(CLI::App& command) {
       fmt::format("The share of the forces that another lab recomputes (default {})", kDefaultAuditShare));
   // The modes fixed and scrambled are off by default, since they ignore how fast each server is. Turn on fixed to see
   // what balancing gains, and scrambled to test that any split gives the same bits. Neither has a measured gain. See
-  // journal/four-stage-balancer.md.
+  // journal/decisions/four-stage-balancer.md.
   command.add_option("--balance", balance, "How work is shared: adaptive (default), fixed, or scrambled for tests")
       ->check(CLI::IsMember(kBalanceModes));
 }

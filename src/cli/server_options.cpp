@@ -39,11 +39,11 @@ void ServerOptions::add_to(CLI::App& command) {
   command.add_option("--name", given_.name, "Its name in the pool (default: the host in --address)");
   command.add_option("--machine", given_.machine, "Servers with the same value never count as two copies");
   // Off by default, since a second founder could start a second pool. Turn it on for the first server of a new pool,
-  // which cannot start otherwise. There is no gain to measure. See journal/founding-twice.md.
+  // which cannot start otherwise. There is no gain to measure. See journal/decisions/founding-twice.md.
   CLI::Option* const found =
       command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only");
   // Off by default, since a pool needs permanent members for its votes and its copies. Turn it on for a batch job, or a
-  // machine that is lent at night, so that its end costs the pool nothing. See journal/guests.md.
+  // machine that is lent at night, so that its end costs the pool nothing. See journal/decisions/guests.md.
   command.add_flag("--guest", given_.is_guest, "Only lend this machine: it has no vote, and may vanish with its disk")
       ->excludes(found);
   command
@@ -74,7 +74,7 @@ void ServerOptions::add_addresses(CLI::App& command) {
   command.add_option("--seed", seeds_, "[NAME=]HOST[:PORT] of a member to ask, besides those in the invitation");
   // Off by default, since anyone who reaches the ports could then read the run and pose as a server. Turn it on only
   // where the whole network is trusted. It cuts the CPU time of a megabyte on the links from 1.31 to 0.61 ms. TLS and
-  // the audits together cost 3.7% of the steps an hour. See journal/cost-of-tls-and-audits.md.
+  // the audits together cost 3.7% of the steps an hour. See journal/trials/cost-of-tls-and-audits.md.
   command.add_flag_callback(
       "--no-tls", [this] { given_.tls = false; }, "Trust the network: no encryption, and no proof of who is who");
 }
@@ -84,8 +84,8 @@ void ServerOptions::add_limits(CLI::App& command) {
       ->check(whole_number(1, kMaxThreads));
   // These three limits are off by default, so a server may use all that its machine has. Only the owner knows what else
   // the machine has to do. Turn one on to leave memory, disk space or bandwidth to other work. The gain was not
-  // measured. See journal/bugs/run-exceeds-memory.md and journal/everything-counts-against-disk.md. No journal entry
-  // covers --bandwidth.
+  // measured. See journal/bugs/closed/run-exceeds-memory.md and journal/decisions/everything-counts-against-disk.md. No
+  // journal entry covers --bandwidth.
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");

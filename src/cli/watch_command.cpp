@@ -290,7 +290,7 @@ void add_watch_command(CLI::App& app) {
   // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print a line of JSON for each check");
   // Off by default, since an alert must stay until someone has dealt with it. Turn it on after that, so that the status
-  // shows only new trouble. The gain was not measured. See journal/watching-the-forces.md.
+  // shows only new trouble. The gain was not measured. See journal/decisions/watching-the-forces.md.
   command.add_flag("--clear", options->clear,
                    "Withdraw the alerts that this command and `revoke` have raised, and check nothing");
   command.callback([options] {

@@ -1,5 +1,5 @@
 // Finds the peaks of a density field, and says how far each stands above its surroundings. A peak is judged by its
-// contrast alone, so a small satellite counts as much as its host. journal/finding-satellites.md has the trials.
+// contrast alone, so a small satellite counts as much as its host. See journal/decisions/finding-satellites.md.
 //
 // These are pure functions. They give the same bits on every machine, if their input comes in the same order.
 #pragma once

@@ -3,6 +3,7 @@
 #include "dynamics/leapfrog.h"
 
 #include <exception>
+#include <numeric>
 #include <utility>
 
 #include "dynamics/conversions.h"
@@ -11,7 +12,6 @@
 #include "dynamics/motion.h"
 #include "dynamics/replay.h"
 #include "world/chunks.h"
-#include "world/prefetch.h"
 #include "world/strays.h"
 #include "world/vectorized.h"
 
@@ -51,41 +51,45 @@ uint64_t checksum_of(const std::vector<uint32_t>& holes) {
   return checksum({reinterpret_cast<const char*>(holes.data()), holes.size() * sizeof(uint32_t)});
 }
 
-// Sums these columns over [begin, end), each with an odd weight of its own. If `kIsCold`, it also fetches the next
-// block.
-template <bool kIsCold, class... Values>
-uint64_t plain_sum(size_t begin, size_t end, const std::vector<Values>&... columns) {
-  return vectorized([&, begin, end] {
-    uint64_t total = 0;
-    const auto add = [&]<class Value>(const std::vector<Value>& column) {
-      using Word = std::conditional_t<sizeof(Value) == 1, uint8_t, uint64_t>;
-      const Value* values = column.data();
-      if (kIsCold) prefetch(column, end, Diagnostics::kBlockParticles);
-      uint64_t sum = 0;
-#pragma omp simd reduction(+ : sum)
-      for (size_t i = begin; i < end; ++i) sum += std::bit_cast<Word>(values[i]);
-      total = 3 * total + sum;
-    };
-    (add(columns), ...);
-    return total;
+// Sums each of these columns over [begin, end). One loop reads them all, since memory
+// is quicker to deliver many streams at once than one after another.
+template <size_t kColumns>
+std::array<uint64_t, kColumns> sums_of(const std::array<const void*, kColumns>& columns, size_t begin, size_t end) {
+  return vectorized([columns, begin, end] {
+    using Word [[gnu::may_alias]] = uint64_t;
+    std::array<uint64_t, kColumns> sums{};
+    for (size_t i = begin; i < end; ++i) {
+#pragma GCC unroll 8
+      for (size_t k = 0; k < kColumns; ++k) sums[k] += static_cast<const Word*>(columns[k])[i];
+    }
+    return sums;
   });
 }
 
-template <bool kIsCold>
-uint64_t sum_of_motion(const Particles& particles, size_t begin, size_t end) {
-  const auto &x = particles.position, &v = particles.velocity;
-  return plain_sum<kIsCold>(begin, end, x[0], x[1], x[2], v[0], v[1], v[2]);
+// Each has an odd weight of its own.
+uint64_t weighted(std::span<const uint64_t> sums) {
+  return std::accumulate(sums.begin(), sums.end(), uint64_t{0},
+                         [](uint64_t all, uint64_t one) { return 3 * all + one; });
 }
 
-uint64_t sum_of_identity(const Particles& particles, size_t begin, size_t end) {
-  return (end - begin) + plain_sum<true>(begin, end, particles.id, particles.type, particles.mass);
+uint64_t sum_of_motion(const Particles& particles, size_t begin, size_t end) {
+  const auto &x = particles.position, &v = particles.velocity;
+  return weighted(
+      sums_of<6>({x[0].data(), x[1].data(), x[2].data(), v[0].data(), v[1].data(), v[2].data()}, begin, end));
+}
+
+PlainSums plain_sums_of(const Particles& particles, size_t begin, size_t end) {
+  const auto &x = particles.position, &v = particles.velocity;
+  const auto sums = sums_of<8>({x[0].data(), x[1].data(), x[2].data(), v[0].data(), v[1].data(), v[2].data(),
+                                particles.id.data(), particles.mass.data()},
+                               begin, end);
+  const uint64_t types = vectorized(
+      [types = particles.type.data(), begin, end] { return std::accumulate(types + begin, types + end, 0U); });
+  return {weighted(std::array{sums[6], sums[7], types, uint64_t{end - begin}}), weighted(std::span(sums).first(6))};
 }
 
 PlainSums plain_sums_of(const Particles& particles) {
-  return sum_chunks(particles.size(), [&](Chunk chunk) {
-    return PlainSums{sum_of_identity(particles, chunk.begin, chunk.end),
-                     sum_of_motion<false>(particles, chunk.begin, chunk.end)};
-  });
+  return sum_chunks(particles.size(), [&](Chunk chunk) { return plain_sums_of(particles, chunk.begin, chunk.end); });
 }
 
 // What a move of some particles has found and left. Both sums of a block are taken while it is in the cache.
@@ -96,14 +100,14 @@ struct Move {
 
   template <class Action>
   void make(const Particles& particles, size_t begin, size_t end, const Action& action) {
-    const uint64_t identity = sum_of_identity(particles, begin, end);  // No move changes it.
-    before += {identity, sum_of_motion<true>(particles, begin, end)};
+    const PlainSums found = plain_sums_of(particles, begin, end);
+    before += found;
     try {
       if (!off_grid) action();
     } catch (const OffGridError&) {
       off_grid = std::current_exception();
     }
-    after += {identity, sum_of_motion<false>(particles, begin, end)};
+    after += {found.identity, sum_of_motion(particles, begin, end)};
   }
 
   void require_success(bool was_intact) const {
@@ -183,7 +187,8 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
     });
     moves[first / kChunkParticles] = sum;
   };
-  const std::vector<Cuts::Stray> strays = strays_after(drift_chunk, cuts, particles_, home.value_or(SIZE_MAX));
+  const std::vector<Cuts::Stray> strays =
+      strays_after({drift_chunk, motion.drift_scale()}, cuts, particles_, home.value_or(SIZE_MAX));
   Move move;
   for (const Move& each : moves) move += each;
   move.require_success(move.before == sums_.plain);

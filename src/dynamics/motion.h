@@ -14,7 +14,7 @@ namespace driftwell {
 enum class Direction { forward = 1, backward = -1 };
 
 // Whether a run gives up digits that are far below the error of its forces, to save bytes. In a small run bytes hardly
-// matter, and single orbits may. See journal/fewer-bytes-in-a-step.md.
+// matter, and single orbits may. See journal/decisions/fewer-bytes-in-a-step.md.
 bool spares_digits(const Physics& physics, uint64_t run_size);
 
 // A kick is stored as three words, each a signed mantissa above two bits of a shared exponent. Words of 16 bits add a

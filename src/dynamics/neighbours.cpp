@@ -38,7 +38,7 @@ void arrange(std::span<Entry> entries) {
   arrange(entries.subspan(half + 1));
 }
 
-// Collects the points within a limit, which shrinks whenever half as many again as are wanted have been found.
+// Keeps the nearest points so far, in order.
 struct Search {
   const Vector& place;
   const size_t count;
@@ -46,17 +46,13 @@ struct Search {
   double limit = INFINITY;
 
   void offer(const Entry& entry) {
-    const double squared = squared_distance(entry.position, place);
-    if (squared > limit) return;
-    found.emplace_back(squared, entry.index);
-    if (2 * found.size() > 3 * count) keep_nearest();
-  }
-
-  void keep_nearest() {
-    if (found.size() <= count) return;
-    std::ranges::nth_element(found, found.begin() + static_cast<ptrdiff_t>(count) - 1);
-    found.resize(count);
-    limit = found.back().first;
+    const Found offered{squared_distance(entry.position, place), entry.index};
+    if (offered.first > limit || (found.size() == count && !(offered < found.back()))) return;
+    if (found.size() < count) found.emplace_back();
+    size_t rank = found.size() - 1;
+    for (; rank > 0 && offered < found[rank - 1]; --rank) found[rank] = found[rank - 1];
+    found[rank] = offered;
+    if (found.size() == count) limit = found.back().first;
   }
 
   // `gaps` has the distance from the place to that part of the tree along each axis.
@@ -85,10 +81,7 @@ PointTree::PointTree(std::span<const Vector> points) : entries_(points.size()) {
 
 void PointTree::find_nearest(const Vector& place, size_t count, std::vector<Found>& nearest) const {
   nearest.clear();
-  Search search{place, count, nearest};
-  search.visit(entries_, {});
-  search.keep_nearest();
-  std::ranges::sort(nearest);
+  if (count > 0) Search{place, count, nearest}.visit(entries_, {});
 }
 
 Neighbours::Neighbours(std::span<const Vector> points, size_t count)

@@ -11,7 +11,7 @@ namespace {
 constexpr ServerId kSelf = 1;
 
 // Building the tree gathers neighbours, which is quicker when they are near in memory too, once the particles
-// outgrow the caches (journal/evolve.md).
+// outgrow the caches (journal/decisions/evolve.md).
 Particles along_curve(Particles particles) {
   std::vector<std::pair<Key, size_t>> order(particles.size());
   for_chunks(particles.size(), [&](Chunk chunk) {

@@ -10,7 +10,7 @@
 namespace driftwell {
 namespace {
 
-// journal/trying-the-default-step.md has the measurements behind these.
+// journal/decisions/trying-the-default-step.md has the measurements behind these.
 constexpr size_t kOrbits = 64;
 constexpr double kCrossingTimes = 25;  // A radial orbit passes the centre ten times in so many.
 // Of a mean orbit, as a share of the kinetic energy. The errors of a run's orbits mostly cancel, but it lasts longer.

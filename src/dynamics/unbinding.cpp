@@ -9,6 +9,7 @@
 
 #include "dynamics/neighbours.h"
 #include "dynamics/weights.h"
+#include "gravity/direct.h"
 #include "gravity/force_pass.h"
 
 namespace driftwell {
@@ -27,6 +28,24 @@ constexpr double kMostOfIt = 2.0 / 3;
 constexpr size_t kMostHeavyBodies = 3;  // As many as `is_dominated` allows.
 constexpr double kLightShare =
     0.05;  // Of a heavy body's mass. What is lighter does not compete with it for the centre.
+
+// Subtracting the potential of so many particles from all others takes about as long as computing theirs anew.
+constexpr size_t kMostToSubtract = 500;
+
+std::vector<double> potentials_of(const Physics& physics, const Particles& particles) {
+  const double unit = force_units(physics).potential;
+  std::vector<double> potentials;
+  for (const Force& force : compute_forces(physics, particles)) potentials.push_back(unit * force.potential);
+  return potentials;
+}
+
+// What all passes over one set of particles share.
+struct Start {
+  const Physics& physics;
+  const Particles& particles;
+  Support support;
+  std::vector<double> potentials;  // Empty until the first pass has computed them.
+};
 
 // The first particles of an order, with their weights.
 struct Core {
@@ -137,10 +156,11 @@ class Unbinding {
     centre_of_mass,  // That of all that remain. A `first_frame` takes its place in the first round.
   };
 
-  Unbinding(const Physics& physics, Particles particles, const std::optional<Vector>& anchor, Frame frame,
+  Unbinding(Start& start, const std::optional<Vector>& anchor, Frame frame,
             const std::optional<Vector>& first_frame = std::nullopt)
-      : physics_(physics),
-        remaining_(std::move(particles)),
+      : start_(start),
+        physics_(start.physics),
+        remaining_(start.particles),
         anchor_(anchor),
         frame_rule_(frame),
         first_frame_(first_frame) {}
@@ -156,12 +176,16 @@ class Unbinding {
   Vector median_velocity(std::span<const size_t> some) const;
   std::vector<size_t> innermost_first() const;
   void find_nucleus();
-  Particles bound_particles() const;
+  void update_potentials();
+  void remove_unbound();
 
+  Start& start_;
   const Physics& physics_;
   Particles remaining_;
-  std::vector<double> potentials_;  // During a round, of the remaining particles.
-  double mass_ = 0;                 // Likewise.
+  Particles removed_;               // By the last round.
+  std::vector<double> potentials_;  // Of the remaining particles. Between rounds they still include `removed_`.
+  double mass_ = 0;                 // During a round, of the remaining particles.
+  double computed_mass_ = 0;        // Of those that remained when the potentials were last computed anew.
   std::optional<Vector> anchor_;
   const Frame frame_rule_;
   const std::optional<Vector> first_frame_;
@@ -181,7 +205,9 @@ bool Unbinding::is_bound(size_t i, const Vector& frame) const {
     const double speed = physics_.grid.velocity(remaining_.velocity[axis][i]) - frame[axis];
     kinetic += speed * speed / 2;
   }
-  return potentials_[i] < 0 && kinetic * (1 - remaining_.mass[i] / mass_) < -potentials_[i];
+  const double potential =
+      potentials_[i] + (start_.support ? start_.support(position_of(physics_.grid, remaining_, i)) : 0);
+  return potential < 0 && kinetic * (1 - remaining_.mass[i] / mass_) < -potential;
 }
 
 Vector Unbinding::median_velocity(std::span<const size_t> some) const {
@@ -236,32 +262,51 @@ void Unbinding::find_nucleus() {
   centre_ = first_nucleus_of(grid, remaining_, core).mean(position);
 }
 
-Particles Unbinding::bound_particles() const {
-  Particles bound;
-  for (size_t i = 0; i < remaining_.size(); ++i) {
-    if (is_bound(i, frame_)) bound.push_back(remaining_.get(i));
+// A difference keeps the errors of the greater potential, so it serves only while most of the mass remains.
+void Unbinding::update_potentials() {
+  if (rounds_ == 0) {
+    if (start_.potentials.empty()) start_.potentials = potentials_of(physics_, remaining_);
+    potentials_ = start_.potentials;
+    computed_mass_ = mass_;
+  } else if (removed_.size() > kMostToSubtract || 2 * mass_ < computed_mass_) {
+    potentials_ = potentials_of(physics_, remaining_);
+    computed_mass_ = mass_;
+  } else if (!removed_.empty()) {
+    std::vector<Probe> probes(remaining_.size());
+    for (size_t i = 0; i < probes.size(); ++i) probes[i] = probe_of(physics_, remaining_.get(i));
+    const std::vector<Field> gone = direct_field(physics_, removed_, probes);
+    for (size_t i = 0; i < gone.size(); ++i) potentials_[i] -= gone[i].potential;
   }
-  return bound;
+}
+
+void Unbinding::remove_unbound() {
+  Particles bound;
+  std::vector<double> potentials;
+  removed_ = {};
+  for (size_t i = 0; i < remaining_.size(); ++i) {
+    const bool stays = is_bound(i, frame_);
+    (stays ? bound : removed_).push_back(remaining_.get(i));
+    if (stays) potentials.push_back(potentials_[i]);
+  }
+  remaining_ = std::move(bound);
+  potentials_ = std::move(potentials);
 }
 
 void Unbinding::run_round() {
   if (remaining_.size() >= kFewestInASystem) {
-    const double unit = force_units(physics_).potential;
-    potentials_.clear();
-    for (const Force& force : compute_forces(physics_, remaining_)) potentials_.push_back(unit * force.potential);
     mass_ = mass_of(remaining_);
+    update_potentials();
     find_nucleus();
     if (frame_rule_ == Frame::centre_of_mass && mass_ > 0)
       frame_ = rounds_ == 0 && first_frame_ ? *first_frame_ : bulk_velocity(physics_.grid, remaining_);
     nucleus_velocity_ = frame_;
     if (frame_rule_ == Frame::fixed) frame_ = *first_frame_;
-    Particles bound = bound_particles();
+    remove_unbound();
     ++rounds_;
-    if (bound.size() == remaining_.size()) {
+    if (removed_.empty()) {
       finished_ = !anchor_;
       anchor_.reset();
     }
-    remaining_ = std::move(bound);
   }
   if (remaining_.size() < kFewestInASystem) {
     remaining_ = {};
@@ -275,6 +320,29 @@ bool include_most_of(const BoundSystem& system, const Particles& particles) {
   double shared = 0;
   for (size_t i = 0; i < particles.size(); ++i) shared += members.contains(particles.id[i]) ? particles.mass[i] : 0;
   return shared >= system.mass / 2;
+}
+
+BoundSystem unbind_about_nucleus(Start& start, const Hint& hint, const RoundRunner& run) {
+  const auto unbound = [&](const std::optional<Vector>& anchor, const std::optional<Vector>& frame) {
+    Unbinding unbinding(start, anchor, frame ? Unbinding::Frame::fixed : Unbinding::Frame::nucleus, frame);
+    while (!unbinding.finished()) run(unbinding.remaining().size(), [&] { unbinding.run_round(); });
+    return unbinding;
+  };
+  std::optional<Unbinding> last;
+  if (hint.velocity) last.emplace(unbound(std::nullopt, hint.velocity));
+  if (!last || last->remaining().empty()) last.emplace(unbound(hint.place, std::nullopt));
+  if (last->remaining().empty() || mass_of(last->remaining()) >= kNearlyAll * mass_of(start.particles))
+    return last->system();
+  // A frame is a guess, and what it has cost never returns. So all begin again in the frame that it has led to, until
+  // that changes nothing.
+  for (int restart = 0; restart < kMaxRestarts; ++restart) {
+    const Unbinding next = unbound(std::nullopt, last->nucleus_velocity());
+    if (next.remaining().empty()) break;
+    const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
+    last.emplace(next);
+    if (less >= kNearlyAll * more) break;
+  }
+  return last->system();
 }
 
 }  // namespace
@@ -295,34 +363,19 @@ Vector bulk_velocity(const Grid& grid, const Particles& particles) {
 
 BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
                                  const RoundRunner& run) {
-  const auto unbound = [&](const std::optional<Vector>& anchor, const std::optional<Vector>& frame) {
-    Unbinding unbinding(physics, particles, anchor, frame ? Unbinding::Frame::fixed : Unbinding::Frame::nucleus, frame);
-    while (!unbinding.finished()) run(unbinding.remaining().size(), [&] { unbinding.run_round(); });
-    return unbinding;
-  };
-  std::optional<Unbinding> last;
-  if (hint.velocity) last.emplace(unbound(std::nullopt, hint.velocity));
-  if (!last || last->remaining().empty()) last.emplace(unbound(hint.place, std::nullopt));
-  if (last->remaining().empty() || mass_of(last->remaining()) >= kNearlyAll * mass_of(particles)) return last->system();
-  // A frame is a guess, and what it has cost never returns. So all begin again in the frame that it has led to, until
-  // that changes nothing.
-  for (int restart = 0; restart < kMaxRestarts; ++restart) {
-    const Unbinding next = unbound(std::nullopt, last->nucleus_velocity());
-    if (next.remaining().empty()) break;
-    const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
-    last.emplace(next);
-    if (less >= kNearlyAll * more) break;
-  }
-  return last->system();
+  Start start{physics, particles};
+  return unbind_about_nucleus(start, hint, run);
 }
 
-BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run) {
-  BoundSystem system = unbind_about_nucleus(physics, particles, hint, run);
+BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run,
+                   const Support& support) {
+  Start start{physics, particles, support};
+  BoundSystem system = unbind_about_nucleus(start, hint, run);
   const std::optional<Vector>& anchor = hint.place;
   const auto gains_from = [&](const std::optional<Vector>& first_frame) {
     if (system.mass >= kNearlyAll * mass_of(particles)) return false;
-    Unbinding other(physics, particles, system.members.empty() ? anchor : system.nucleus,
-                    Unbinding::Frame::centre_of_mass, first_frame);
+    Unbinding other(start, system.members.empty() ? anchor : system.nucleus, Unbinding::Frame::centre_of_mass,
+                    first_frame);
     bool may_win = true;
     while (may_win && !other.finished()) {
       run(other.remaining().size(), [&] {

@@ -31,14 +31,19 @@ struct Hint {
   std::optional<Vector> velocity;  // or this one.
 };
 
-// Each round computes the potential of the remaining particles alone, with the run's own method. It then removes those
+// Each round finds the potential of the remaining particles alone, to the run's own accuracy. It then removes those
 // with positive energy. In the end the frame is that of the deepest ones.
 BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
                                  const RoundRunner& run);
 
+// The potential at a place, of mass that helps to hold a system and is no part of it.
+using Support = std::function<double(const Vector&)>;
+
 // In a merger a nucleus moves against its own halo, and in its frame the loss runs away. So this also unbinds in the
 // frame of the centre of mass, and gives that result if it is heavier and has most of the particles' mass.
-BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run);
+// The support counts in each particle's energy, but not in the search for the nucleus.
+BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run,
+                   const Support& support = {});
 
 double mass_of(const Particles& particles);
 

@@ -1,6 +1,6 @@
 // The one account of a server's memory. Particles and caches enter what they take, and each cache asks how much it may
 // keep. Whatever else the process holds is measured, and comes off the caches' room too
-// (journal/one-memory-account.md).
+// (journal/decisions/one-memory-account.md).
 #pragma once
 
 #include <array>

@@ -73,9 +73,9 @@ class Executor {
   // While both have work, a side queue gets about `weight` times as much CPU as Queue::compute. Side queues are used
   // only from the loop.
   virtual void set_weight(Queue, double /*weight*/) {}
-  // The CPU time that a side queue's jobs have used so far, with that of their helpers.
+  // The CPU time that a queue's jobs have used so far. That of their helpers counts only for a side queue.
   virtual Duration core_time(Queue) const { return {}; }
-  // For a queue that gives way to the step. It holds for the job that is running, too.
+  // For a queue that gives way to the step, and its running job too. While Queue::compute is urgent, no other one is.
   virtual void set_precedence(Queue, Precedence) {}
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.

@@ -1,6 +1,6 @@
 // Space is open, so a snapshot's BoxSize only tells other tools where to look. yt takes the cube from the origin to
 // BoxSize. Without one it takes 1.05 times the least and the greatest coordinates, which leaves out particles unless
-// they surround the origin. No file can cure that (journal/open-space-in-yt.md), so the Python package has a reader.
+// they surround the origin. No file can cure that (journal/decisions/open-space-in-yt.md), so Python has a reader.
 #pragma once
 
 #include <span>

@@ -1,6 +1,8 @@
 // The forces against direct summation, and direct summation against formulas.
 #include <gtest/gtest.h>
 
+#include <numbers>
+
 #include "gravity/direct.h"
 #include "gravity/test_worlds.h"
 
@@ -88,6 +90,48 @@ TEST(Accuracy, HoldsWithTheShortcutsOfLargeRuns) {
   Physics physics = menagerie_physics();
   physics.kernel = Kernel::plummer;
   expect_accurate(physics, menagerie(210'000, 5));
+  for (const Physics& each : {physics, plain_physics(), menagerie_physics()})
+    expect_accurate(each, compact_menagerie(200'000, 6));
+}
+
+// The far mass's field sets a wide tolerance, and the many small cells of a satellite's cusp all err the same way.
+TEST(Accuracy, HoldsInALargeRunOfSatellitesInAStrongField) {
+  constexpr size_t kSatellites = 42, kMembers = 5000;
+  constexpr double kScale = 10, kDistance = 2e5, kField = 0.08;  // That is over a satellite's mass / kScale^2.
+  constexpr double kMass = 1 / (kField * kDistance * kDistance / (kScale * kScale));
+  World world(15);
+  for (size_t i = 0; i < kSatellites; ++i) world.halo(kMembers, kMass, kScale, 50 * kScale * static_cast<double>(i));
+  expect_accurate(plain_physics(), world.add({0, kDistance, 0}, 1).particles);
+}
+
+// All pairs between two such clumps have one distance, so the errors of a cheap pair kernel do not cancel.
+TEST(Accuracy, HoldsInALargeRunOfCompactClumps) {
+  for (const size_t members : {40, 400}) {
+    const Particles centres = World(members).halo(210'000 / members, 1, 30).particles;
+    World world(members + 1);
+    for (size_t i = 0; i < centres.size(); ++i) {
+      const size_t first =
+          world.shell(members, 1 / static_cast<double>(centres.size()), 0.3).particles.size() - members;
+      for (int axis = 0; axis < 3; ++axis) {
+        for (int64_t& x : std::span(world.particles.position[axis]).subspan(first))
+          x += centres.position[axis][i] - Grid::kPositionCentre;
+      }
+    }
+    expect_accurate(plain_physics(), world.particles);
+  }
+}
+
+// The nearest particles give much of its potential, and lie far inside the softening.
+TEST(Accuracy, ThePotentialOfAThinRingHasNoBias) {
+  constexpr int kCount = 210'000;
+  std::mt19937_64 random(1);
+  std::normal_distribution normal;
+  World world(1);
+  for (int i = 0; i < kCount; ++i) {
+    const double angle = 2 * std::numbers::pi * i / kCount, radius = 140 + 0.8 * normal(random);
+    world.add({radius * std::cos(angle), radius * std::sin(angle), 0.8 * normal(random)}, 1.0 / kCount);
+  }
+  EXPECT_LE(errors_of(plain_physics(), world.particles).worst_potential, 1e-3);
 }
 
 TEST(Accuracy, TheRoughKernelsNoticeEveryTightBinary) {

@@ -5,6 +5,7 @@
 #include "gravity/exchange/cell_codec.h"
 #include "gravity/exchange/cell_selector.h"
 #include "gravity/simd.h"
+#include "gravity/threads.h"
 
 namespace driftwell::fmm {
 namespace {
@@ -16,16 +17,42 @@ uint64_t checksum_of(std::span<const Force> forces) {
   return checksum({reinterpret_cast<const char*>(forces.data()), forces.size_bytes()});
 }
 
-// Returns false if the walk needs a cell that is hollow.
-bool walk_all(const Walk& walk) {
-  WalkMemory memory;
-  for (std::vector<Job> jobs{root_job(walk.root)}; !jobs.empty();) {
+// Does these jobs and all that come of them, but puts those of buckets in `put_off` unless that is null. Returns false
+// if the walk needs a cell that is hollow.
+bool walk_all(const Walk& walk, std::vector<Job> jobs, std::vector<Job>* put_off = nullptr) {
+  for (WalkMemory memory; !jobs.empty();) {
     JobResult result = run_job(walk, jobs.back(), memory);
     if (!result.stalled.empty()) return false;
     jobs.pop_back();
-    std::move(result.spawned.begin(), result.spawned.end(), std::back_inserter(jobs));
+    for (Job& job : result.spawned)
+      (put_off != nullptr && !job.target->is_upper ? *put_off : jobs).push_back(std::move(job));
   }
   return true;
+}
+
+// The cells that a walk opens. If it fails, so will the audit. Each thread takes a stretch of neighbouring buckets.
+CellSet cells_opened_by(const Walk& walk) {
+  struct Collector : WalkObserver {
+    CellSet cells;
+
+    void opened(const Cell& source) override { cells.insert(&source); }
+    void met(const Cell&, const Cell&) override {}
+  };
+  std::vector<Collector> collectors(thread_count());
+  const auto seen_by = [&](Collector& collector) {
+    Walk observed = walk;
+    observed.observer = &collector;
+    return observed;
+  };
+  std::vector<Job> buckets;
+  walk_all(seen_by(collectors[0]), {root_job(walk.root)}, &buckets);
+  deal(collectors.size(), [&](size_t i) {
+    const auto start = [&](size_t of) { return buckets.begin() + std::ssize(buckets) * of / collectors.size(); };
+    walk_all(seen_by(collectors[i]), {std::make_move_iterator(start(i)), std::make_move_iterator(start(i + 1))});
+  });
+  CellSet opened = std::move(collectors[0].cells);
+  for (const Collector& other : std::span(collectors).subspan(1)) opened.insert(other.cells.begin(), other.cells.end());
+  return opened;
 }
 
 void copy_moments(const Cell& from, Cell& to) {
@@ -39,7 +66,7 @@ void copy_moments(const Cell& from, Cell& to) {
   set_radius(to, from.radius);
 }
 
-class SampleWriter : public WalkObserver {
+class SampleWriter {
  public:
   SampleWriter(const TopTree& top, std::span<const uint32_t> branch_nodes, std::span<const Force> forces,
                std::span<const Witness> replaced, const Misfits& misfits)
@@ -49,9 +76,9 @@ class SampleWriter : public WalkObserver {
 
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
-    // If this fails, so will the audit. With no room for forces, it only decides which cells to open.
-    walk_all(
-        {rules.for_tree(root, top_.count()), root, {}, [this](const Cell& cell) { return is_target(cell); }, this});
+    // With no room for forces, the walk only decides which cells to open.
+    opened_ = cells_opened_by(
+        {rules.for_tree(root, top_.count()), root, {}, [this](const Cell& cell) { return is_target(cell); }});
     writer_.put_number(top_.count());
     put_sources(root, false);
     put_targets(root);
@@ -62,9 +89,6 @@ class SampleWriter : public WalkObserver {
     }
     return writer_.take();
   }
-
-  void opened(const Cell& source) override { opened_.insert(&source); }
-  void met(const Cell&, const Cell&) override {}
 
  private:
   bool is_target(const Cell& cell) const {
@@ -139,7 +163,7 @@ class Auditor {
   bool agrees() const {
     std::vector<Force> forces(slots_);
     const auto is_target = [this](const Cell& cell) { return targets_.contains(&cell); };
-    return walk_all({rules_.for_tree(root_, count_), root_, forces, is_target}) &&
+    return walk_all({rules_.for_tree(root_, count_), root_, forces, is_target}, {root_job(root_)}) &&
            checksum_of(forces) == claimed_checksum_;
   }
 

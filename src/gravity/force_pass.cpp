@@ -90,7 +90,7 @@ std::vector<Force> compute_potentials(const Physics& physics, const Particles& p
                          [&](uint32_t i) { return key_of(particles.get(i).position, particles.id[i]); });
   std::ranges::sort(keys);
   LonePass alone(physics, particles);
-  alone.rules.most_cancellation = INFINITY;
+  alone.rules.walks_again = false;
   alone.pass.walk_only_for(std::move(keys));
   finish_alone(alone.pass, particles.size());
   std::vector<Force> forces(chosen.size());

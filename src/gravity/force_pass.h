@@ -148,7 +148,7 @@ class ForcePass {
   virtual Bytes audit_sample(double share, uint64_t seed) const = 0;
 
   // ---- An *outside walk* is a pass on another server over one of this server's ranges. No step uses one yet: it is
-  // how a backup can compute one slice while all others keep their trees (journal/hedged-walks.md). ----
+  // how a backup can compute one slice while all others keep their trees (journal/decisions/hedged-walks.md). ----
 
   // While walking and afterwards: the brief for `Gravity::begin_outside_walk` over the i-th OwnedRange. It is empty if
   // the range has no particles.

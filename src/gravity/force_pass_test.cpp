@@ -168,6 +168,31 @@ TEST(ForcePass, TheShortcutsOfLargeRunsGiveTheSameBitsOnEveryInstructionSet) {
   }
 }
 
+TEST(ForcePass, LeafPacketsGiveTheSameBitsEverywhereAndPassAudits) {
+  const Particles particles = compact_menagerie(200'000, 5);
+  Physics one_softening = plain_physics(), plummer = menagerie_physics();
+  plummer.kernel = Kernel::plummer;
+  uint64_t seed = 0;
+  for (const Physics& physics : {one_softening, menagerie_physics(), plummer}) {
+    SCOPED_TRACE(++seed);
+    const std::vector<Force> expected = compute_forces(physics, particles);
+    for (const char* name : {seed == 1 ? "portable" : "avx512", "avx2"}) {
+      limit_simd(name);
+      EXPECT_TRUE(same_bits(compute_forces(physics, particles), expected)) << name;
+    }
+    limit_simd("avx512");
+    SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 14, 7, seed));
+    simulated_pass.run(shuffled(seed));
+    ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
+    for (const SimulatedPass::Server& server : simulated_pass.servers())
+      EXPECT_TRUE(audit(physics, server.pass->audit_sample(0.5, seed)));
+    std::vector<uint32_t> all(particles.size());
+    std::iota(all.begin(), all.end(), 0);
+    EXPECT_TRUE(std::ranges::equal(compute_potentials(physics, particles, all), expected, {}, &Force::potential,
+                                   &Force::potential));
+  }
+}
+
 // The leaves inside a shell walk the tree again, and open cells that no server has foreseen.
 TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWherePullsCancel) {
   const Particles particles = World(8).shell(30'000, 1, 2000).halo(3000, 1e-6, 50).particles;
@@ -282,6 +307,24 @@ TEST(ForcePass, SharesDirectSumsInARunTooLargeToFetch) {
     for (const SimulatedPass::Server& server : simulated_pass.servers())
       EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
   }
+
+  // A few of the heavier masses come late, and shift the slots of the rest.
+  SimulatedPass simulated_pass(physics, particles, {Cuts({Key{}}), {1}});
+  constexpr uint32_t kLate = 1000;
+  Particles growing;
+  simulated_pass.run({.timed = false}, [&](ServerId id, auto decomposition, auto owned, auto forecasts) {
+    const Particles& all = *std::exchange(owned[0].particles, &growing);
+    const auto place = static_cast<uint32_t>(first / 2);
+    for (size_t i = 0; i < all.size(); ++i) {
+      if (i < place || i >= place + kLate) growing.push_back(all.get(i));
+    }
+    std::unique_ptr<ForcePass> pass = simulated_pass.gravity(id).begin(id, decomposition, owned, forecasts);
+    while (pass->build_early()) continue;
+    growing = all;
+    pass->admit(std::vector<Latecomers>{{0, place, kLate}});
+    return pass;
+  });
+  EXPECT_TRUE(same_bits(simulated_pass.forces(), expected));
 }
 
 // From version 9 cells carry their remainders from server to server. In version 8 the same particles are in doubt.
@@ -352,7 +395,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {9, 0x2c34655a480c5444U},
                                                            {10, 0xc81345dd2d3e1e72U},
                                                            {11, 0x018c68c0d809e41bU},
-                                                           {12, 0xeaacf52a96cdfd09U}}));
+                                                           {12, 0x8cd23f6468ee3fffU}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {
@@ -392,8 +435,8 @@ class CountingKernel : public fmm::WalkObserver {
 
 // With one server. Any other split gives the same bits, so it meets the same pairs.
 TEST(ForcePass, MeetsEveryPairExactlyOnce) {
-  for (const size_t count : {10, 3000, 100'000}) {
-    Particles particles = menagerie(count, count);
+  for (const size_t count : {10, 3000, 100'000, 200'000}) {
+    Particles particles = count < 200'000 ? menagerie(count, count) : compact_menagerie(count, count);
     std::replace(particles.mass.begin(), particles.mass.end(), 0.0, 1e-9);  // Sources of no mass are never visited.
     std::vector<uint64_t> tokens(particles.size());
     std::generate(tokens.begin(), tokens.end(), std::mt19937_64(count));

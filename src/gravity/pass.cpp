@@ -18,7 +18,7 @@ constexpr size_t kParticlesWalkedInTurn = 45'000;
 constexpr size_t kBytesCodedInTurn = 500'000;
 constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
-// An outside walk has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
+// An outside walk has no other work with which to fill the wait for follow-ups (journal/decisions/hedged-walks.md).
 constexpr float kToleranceOfAnOutsideWalk = 0.4F;
 constexpr size_t kBytesOfBriefReplies = 100'000;
 // A server answers a round of direct sums in one turn, of about 30 ms. Where no mail can come, turns may be long.
@@ -155,21 +155,30 @@ ForcePass::Output Pass::build() {
 ForcePass::Output Pass::await_top() {
   Output output;
   if (!remote_) return output;
-  const auto needs_top = [](const RemoteCells::Received& one) { return kind_of(one.bytes) == Message::request; };
   if (!std::exchange(has_asked_early_, true)) {
     remote_->ask_early(domain_, own_summaries(), output.cell_messages);
-  } else {
-    const auto ready = std::stable_partition(cell_messages_.begin(), cell_messages_.end(), needs_top);
-    const auto kept = static_cast<size_t>(ready - cell_messages_.begin());
-    for (size_t bytes = 0; cell_messages_.size() > kept && bytes < turn(kBytesCodedInTurn); cell_messages_.pop_back()) {
-      const size_t answers = output.cell_messages.size();
-      remote_->receive({&cell_messages_.back(), 1}, output.cell_messages);
-      bytes += (output.cell_messages.size() > answers ? output.cell_messages.back().bytes : cell_messages_.back().bytes)
-                   .size();
-    }
+  } else if (!receive_some(Message::early_request, output)) {
+    remote_->send_details(turn(kBytesCodedInTurn), output.cell_messages);
+    if (output.cell_messages.empty()) receive_some(Message::reply, output);
   }
-  output.more = !std::ranges::all_of(cell_messages_, needs_top);
+  const auto needs_top = [](const RemoteCells::Received& one) { return kind_of(one.bytes) == Message::request; };
+  output.more = remote_->owes_details() || !std::ranges::all_of(cell_messages_, needs_top);
   return output;
+}
+
+// Takes the first messages of that kind, for one turn. Returns whether there were any.
+bool Pass::receive_some(Message kind, Output& output) {
+  const auto is_of_kind = [kind](const RemoteCells::Received& one) { return kind_of(one.bytes) == kind; };
+  size_t bytes = 0;
+  while (bytes < turn(kBytesCodedInTurn)) {
+    const auto next = std::ranges::find_if(cell_messages_, is_of_kind);
+    if (next == cell_messages_.end()) break;
+    const RemoteCells::Received message = std::move(*next);
+    cell_messages_.erase(next);
+    remote_->receive({&message, 1}, output.cell_messages);
+    bytes += (kind == Message::reply ? message.bytes : output.cell_messages.back().bytes).size();
+  }
+  return bytes > 0;
 }
 
 std::vector<Summary> Pass::own_summaries() const {
@@ -199,6 +208,8 @@ std::vector<GridBox> Pass::boxes(size_t i) const {
 }
 
 ForcePass::Output Pass::plant_top_tree() {
+  // The last server has the top at once. No peer can begin its walk without that server's outline.
+  if (Output output{.more = true}; remote_ && receive_some(Message::early_request, output)) return output;
   std::vector<Summary> branch_nodes = own_summaries();
   if (branch_nodes.empty()) {
     finish();
@@ -248,11 +259,16 @@ ForcePass::Output Pass::walk() {
     remote_->receive(take_urgent(cell_messages_), output.cell_messages);
     work_queue_->wake();
   }
+  if (output.cell_messages.empty()) remote_->send_details(turn(kBytesCodedInTurn), output.cell_messages);
   const bool a_peer_is_waiting = !output.cell_messages.empty();
   if (!a_peer_is_waiting) work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);
   remote_->send_requests(output.cell_messages);
   output.more = work_queue_->has_work() || (!cell_messages_.empty() && !work_queue_->finished());
-  if (work_queue_->finished()) work_queue_->unsettled().empty() ? finish() : sum_directly(output);
+  if (remote_->owes_details()) {
+    output.more = true;
+  } else if (work_queue_->finished()) {
+    work_queue_->unsettled().empty() ? finish() : sum_directly(output);
+  }
   return output;
 }
 
@@ -297,7 +313,9 @@ ForcePass::Output Pass::serve() {
   std::vector<RemoteCells::Received> requests = std::exchange(cell_messages_, {});
   std::erase_if(requests, [](const RemoteCells::Received& one) { return kind_of(one.bytes) == Message::reply; });
   Output output;
-  if (remote_) remote_->receive(requests, output.cell_messages);
+  if (!remote_) return output;
+  remote_->receive(requests, output.cell_messages);
+  remote_->send_details(SIZE_MAX, output.cell_messages);
   return output;
 }
 

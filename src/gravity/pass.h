@@ -48,6 +48,7 @@ class Pass : public ForcePass {
   Output sort();
   Output build();
   Output await_top();
+  bool receive_some(Message kind, Output& output);
   Output plant_top_tree();
   Output walk();
   Output serve();

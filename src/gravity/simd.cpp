@@ -20,7 +20,7 @@ void limit_simd(std::string_view name) {
 void limit_simd_from_environment() {
   static std::once_flag once;
   // Off by default, since the widest instructions are the fastest. Turn it on to test that narrower ones give the same
-  // bits. It has no measured gain. See journal/packing-and-loops.md.
+  // bits. It has no measured gain. See journal/decisions/packing-and-loops.md.
   const char* name = std::getenv("DRIFTWELL_SIMD");
   if (name != nullptr && *name != '\0') std::call_once(once, limit_simd, name);
 }

@@ -16,7 +16,7 @@ void limit_simd(std::string_view name);
 void limit_simd_from_environment();
 
 // Whether the force pass runs without vectors and a fused multiply-add, and how many times as long it then takes
-// (journal/running-on-older-systems.md).
+// (journal/decisions/running-on-older-systems.md).
 bool lacks_fast_arithmetic();
 constexpr int kSlowdownWithoutFastArithmetic = 30;
 

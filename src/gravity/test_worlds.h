@@ -72,6 +72,14 @@ inline Particles menagerie(size_t count, uint64_t seed) {
   return world.add({1e14, 0, 0}, 1e-4).add({-2e14, 3e9, 1e5}, 1e-4, 2).particles;
 }
 
+// Without the outliers, so that a large run finishes its leaves by packets, and with a shell whose pulls cancel.
+inline Particles compact_menagerie(size_t count, uint64_t seed) {
+  Particles particles = menagerie(count, seed);
+  particles.resize(particles.size() - 2);
+  particles.append(World(seed + 1).shell(count / 10, 30, 20'000).particles);
+  return particles;
+}
+
 inline Physics menagerie_physics() { return {.softening = {0, kSoftening, 3 * kSoftening}}; }
 
 // Cuts at and near particles, with ranges dealt at random. Some are empty, and so may a server be.

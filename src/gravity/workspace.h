@@ -47,6 +47,7 @@ struct Workspace {
   const std::atomic<bool>* has_mail = nullptr;
   // A finished pass keeps its tree while the next one is built, as a slower server may still ask for its cells.
   std::array<Arena, 2> arenas;
+  std::array<Buffer, 2> lost_masses;  // One beside each arena.
   std::array<bool, 2> in_use{};
   size_t current = 0;
   SortMemory sort;

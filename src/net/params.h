@@ -1,4 +1,4 @@
-// The tuned constants of the network layer, with where each came from. journal/one-network-layer.md has the figures.
+// The tuned constants of the network layer, with where each came from. See journal/decisions/one-network-layer.md.
 #pragma once
 
 #include <chrono>

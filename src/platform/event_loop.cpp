@@ -25,7 +25,7 @@ namespace {
 
 // Against an ordinary thread, Linux gives one at niceness 5 a third of the weight. One at 15 gets a tenth of
 // that, so the threads that have it delay a step little. A still lower priority would starve them on a core that
-// another program uses too. journal/priority-of-queries.md has the figures.
+// another program uses too. journal/decisions/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 15;
 // The gate holds these threads to their share. Urgent work, which it lets pass, gets two fifths of a busy core.
@@ -150,6 +150,11 @@ void JobThread::stay_awake(Duration span) {
   changed_.notify_one();
 }
 
+Duration JobThread::cpu_time() {
+  clockid_t clock{};
+  return ::pthread_getcpuclockid(thread_.native_handle(), &clock) == 0 ? read_cpu_clock(clock) : Duration{};
+}
+
 Task JobThread::take() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock,
@@ -195,6 +200,9 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share
   start(Queue::preparing, "preparing", 0);
   start(Queue::answering, "answering", kGatedNiceness);
   start(Queue::indexing, "indexing", kGatedNiceness);
+  // Some server is always late, and a wide query needs them all. So its work keeps a share, and only longer work waits.
+  for (const Queue queue : {Queue::bulk_queries, Queue::indexing})
+    waiters_[static_cast<size_t>(queue)].most_if_late = Precedence::none;
   // Most of their jobs take less than a time slice, for which each would otherwise wait.
   for (const Queue queue : {Queue::small_queries, Queue::lookups, Queue::wide_queries}) {
     threads_[static_cast<size_t>(queue)]->submit(ask_for_short_time_slices);
@@ -263,6 +271,16 @@ void ThreadWorkers::submit(Queue queue, Task job, Task done) {
     --unfinished_[index];
     if (done) clock_.after(Duration::zero(), std::move(done));
   });
+}
+
+Duration ThreadWorkers::core_time(Queue queue) const {
+  const auto index = static_cast<size_t>(queue);
+  return queue >= Queue::side ? Duration(core_us_[index].load()) : threads_[index]->cpu_time();
+}
+
+void ThreadWorkers::set_precedence(Queue queue, Precedence precedence) {
+  if (queue == Queue::compute) return gate_.set_late(precedence == Precedence::urgent);
+  waiters_[static_cast<size_t>(queue)].precedence = precedence;
 }
 
 QueueActivity ThreadWorkers::activity(Queue queue) {

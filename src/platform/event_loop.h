@@ -47,6 +47,7 @@ class JobThread {
   void submit(Task job);
   // For so long, the thread spins whenever it has no job.
   void stay_awake(Duration span);
+  Duration cpu_time();
 
  private:
   Task take();
@@ -71,12 +72,12 @@ class ThreadWorkers final : public Executor {
   bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
   QueueActivity activity(Queue queue) override;
   void set_weight(Queue queue, double weight) override { weights_[static_cast<size_t>(queue)].wanted = weight; }
-  Duration core_time(Queue queue) const override { return Duration(core_us_[static_cast<size_t>(queue)].load()); }
-  void set_precedence(Queue queue, Precedence precedence) override {
-    waiters_[static_cast<size_t>(queue)].precedence = precedence;
-  }
+  Duration core_time(Queue queue) const override;
+  void set_precedence(Queue queue, Precedence precedence) override;
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;
+  // Whether a late step computes now, with no core to spare for other work. Any thread.
+  bool step_is_late() const { return is_busy(Queue::compute) && gate_.guards_late_step(); }
 
  private:
   class ComputePool;

@@ -38,7 +38,7 @@ void tune_process(unsigned threads);
 void set_thread_niceness(int niceness);
 // For a thread that does little, but must not wait. From Linux 6.12 on, it then runs before the others whenever it has
 // work, and its share of the core stays the same. Without this, a server with a tenth of a core could answer nothing
-// for seconds while it computed (journal/false-alarms.md). Older kernels ignore it.
+// for seconds while it computed (journal/decisions/false-alarms.md). Older kernels ignore it.
 void ask_for_short_time_slices();
 
 }  // namespace driftwell

@@ -15,6 +15,13 @@ constexpr Duration kLookAgainAfter = 25ms;
 
 }  // namespace
 
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::duration_cast<Duration>(std::chrono::seconds(time.tv_sec) +
+                                              std::chrono::nanoseconds(time.tv_nsec));
+}
+
 Duration RightOfWay::unrelieved(Instant now) const {
   const Duration change = is_computing_ ? now - changed_ : -times_step(now - changed_);
   return std::clamp(unrelieved_ + change, Duration{}, 2 * kLongestPause);
@@ -35,20 +42,17 @@ Duration RightOfWay::next_turn(bool is_awaited, Duration last_turn, Duration use
   return turn;
 }
 
-bool RightOfWay::may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now) const {
+bool RightOfWay::may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now, bool is_late) const {
   if (!competes(step_cpu)) return true;
-  return step_cpu >= turn && (is_awaited || unrelieved(now) >= kLongestPause);
+  return step_cpu >= turn && (is_awaited || unrelieved(now) >= (is_late ? 2 : 1) * kLongestPause);
 }
 
 void StepGate::watch_this_thread() {
   if (clockid_t id{}; ::pthread_getcpuclockid(::pthread_self(), &id) == 0) step_clock_ = id;
 }
 
-Duration StepGate::step_cpu() const {
-  timespec time{};
-  ::clock_gettime(step_clock_, &time);
-  return std::chrono::duration_cast<Duration>(std::chrono::seconds(time.tv_sec) +
-                                              std::chrono::nanoseconds(time.tv_nsec));
+Precedence StepGate::precedence_of(const Waiter& waiter) const {
+  return std::min(waiter.precedence.load(), is_late_ ? waiter.most_if_late : Precedence::urgent);
 }
 
 void StepGate::step_job_began() {
@@ -75,15 +79,16 @@ void StepGate::pass(Waiter& waiter) {
   // The kernel often switches threads as a CPU clock is read. The loop needs the lock, so it must not be held then.
   Duration step_time = step_cpu();
   std::unique_lock lock(mutex_);
-  const Precedence precedence = waiter.precedence;
+  const Precedence precedence = precedence_of(waiter);
   const bool was_awaited = precedence != Precedence::none;
   const bool has_competed = waiter.was_computing && rule_.competes(step_time) && precedence != Precedence::urgent;
   const Duration turn = rule_.next_turn(was_awaited, waiter.turn, has_competed ? used : Duration{}, step_time);
   if (was_awaited) waiter.turn = turn;
   const auto may_run = [&] {
-    if (waiter.precedence == Precedence::urgent) return true;
-    const bool is_awaited = waiter.precedence != Precedence::none;
-    return rule_.may_run(is_awaited, is_awaited ? waiter.turn : turn, step_time, clock_.now());
+    const Precedence present = precedence_of(waiter);
+    if (present == Precedence::urgent) return true;
+    const bool is_awaited = present != Precedence::none;
+    return rule_.may_run(is_awaited, is_awaited ? waiter.turn : turn, step_time, clock_.now(), is_late_);
   };
   while (!is_open_ && !may_run()) {
     const bool has_timed_out = step_waits_.wait_for(lock, kLookAgainAfter) == std::cv_status::timeout;

@@ -6,7 +6,7 @@
 //
 // - While the step waits for other servers, they all run freely.
 // - While it computes, one for which a client waits is held to a share of the CPU time that the step really gets.
-//   Its work may be urgent, though, and is then not held at all.
+//   Its work may be urgent, though, and is then not held at all, unless the step is late.
 // - The others wait for the step's next wait. If it has long left them no time, they take turns at one such share.
 #pragma once
 
@@ -20,12 +20,14 @@
 
 namespace driftwell {
 
+Duration read_cpu_clock(clockid_t clock);
+
 // The rule itself, without threads or clocks. `step_cpu` is the CPU time that the step's thread has used so far.
 class RightOfWay {
  public:
   // A thread may run this far ahead of its share.
   static constexpr Duration kPiece = std::chrono::milliseconds(5);
-  // The slowest of 80 one-core servers computes for about this long between its waits.
+  // The slowest of 80 one-core servers computes for about this long between its waits. A late step gets twice that.
   static constexpr Duration kLongestPause = std::chrono::seconds(2);
 
   // The threads together get `share` of the CPU, which is between 0 and 1.
@@ -38,7 +40,7 @@ class RightOfWay {
   Duration next_turn(bool is_awaited, Duration last_turn, Duration used, Duration step_cpu);
   // The step's thread has stood at that value for a while, so it is blocked and the CPU is free.
   void notice_standstill(Duration step_cpu) { stands_at_ = step_cpu; }
-  bool may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now) const;
+  bool may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now, bool is_late = false) const;
 
  private:
   Duration times_step(Duration other) const { return std::chrono::duration_cast<Duration>(other * step_per_other_); }
@@ -58,6 +60,7 @@ class StepGate {
   // What the gate knows of one thread that gives way.
   struct Waiter {
     std::atomic<Precedence> precedence = Precedence::none;
+    Precedence most_if_late = Precedence::share;
     Duration turn{};
     Instant checked{};
     Duration cpu_time{};         // At that check,
@@ -71,16 +74,22 @@ class StepGate {
   void watch_this_thread();
   void step_job_began();
   void step_job_ended();
+  // Whether the pool will probably wait for this server's step.
+  void set_late(bool is_late) { is_late_ = is_late; }
+  // Whether other work would now take CPU time from such a step, if it computes.
+  bool guards_late_step() const { return is_late_ && !is_open_; }
+  Precedence precedence_of(const Waiter& waiter) const;
   // On the waiter's own thread. Returns when it may go on.
   void pass(Waiter& waiter);
   // No thread waits from now on.
   void open();
 
  private:
-  Duration step_cpu() const;
+  Duration step_cpu() const { return read_cpu_clock(step_clock_); }
 
   const Clock& clock_;
   std::atomic<bool> is_open_;
+  std::atomic<bool> is_late_ = false;
   std::atomic<clockid_t> step_clock_ = CLOCK_PROCESS_CPUTIME_ID;
   std::mutex mutex_;  // Guards all below.
   std::condition_variable step_waits_;

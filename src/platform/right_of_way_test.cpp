@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "platform/event_loop.h"
+
 namespace driftwell {
 namespace {
 
@@ -80,6 +82,27 @@ TEST_F(RightOfWayTest, AStepThatIsBlockedHoldsUpNothing) {
   rule.notice_standstill(step_cpu);
   EXPECT_TRUE(rule.may_run(false, turn, step_cpu, now));
   EXPECT_FALSE(rule.may_run(true, turn, step_cpu + 1ms, now));
+}
+
+TEST_F(RightOfWayTest, ALateStepHoldsOtherWorkUpForLongerButNotForEver) {
+  rule.set_computing(true, now);
+  EXPECT_TRUE(rule.may_run(false, {}, step_cpu, now + 3s));
+  EXPECT_FALSE(rule.may_run(false, {}, step_cpu, now + 3s, true));
+  EXPECT_TRUE(rule.may_run(false, {}, step_cpu, now + 5s, true));
+}
+
+TEST(StepGate, NoWorkIsUrgentBesideALateStepAndSomeGetsNoShare) {
+  const EventLoop clock;
+  StepGate gate(clock, 0.1);
+  const StepGate::Waiter scan{.precedence = Precedence::urgent}, scrub;
+  const StepGate::Waiter download{.precedence = Precedence::urgent, .most_if_late = Precedence::none};
+  gate.set_late(true);
+  EXPECT_EQ(gate.precedence_of(scan), Precedence::share);
+  EXPECT_EQ(gate.precedence_of(scrub), Precedence::none);
+  EXPECT_EQ(gate.precedence_of(download), Precedence::none);
+  gate.set_late(false);
+  EXPECT_EQ(gate.precedence_of(scan), Precedence::urgent);
+  EXPECT_EQ(gate.precedence_of(download), Precedence::urgent);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace driftwell {
 constexpr uint64_t kRunAheadSteps = 4;
 
 // A slice's particles are expected to move at most this many times as far as its fastest one would at its present
-// speed. The excess allows for the kick that comes first (journal/a-step-without-a-root.md).
+// speed. The excess allows for the kick that comes first (journal/decisions/a-step-without-a-root.md).
 constexpr double kReachMargin = 1.25;
 
 // A range is expected to keep at least this share of its particles from one leapfrog step to the next. It matters only
@@ -25,7 +25,7 @@ constexpr double kMinShareKept = 0.5;
 constexpr uint64_t kUnaskedMigrantsFactor = 2;
 
 // A server that waits for migrants begins its tree once at most this share of its senders, or one, have yet to write.
-// Sooner, it would build many buckets twice (journal/building-before-the-migrants.md).
+// Sooner, it would build many buckets twice (journal/decisions/building-before-the-migrants.md).
 constexpr double kShareOfSendersNotAwaited = 0.25;
 // The tree of fewer particles takes under 5 ms.
 constexpr uint64_t kLeastCountToBuildEarly = 100'000;
@@ -35,20 +35,26 @@ constexpr size_t kBytesOfALargeMove = 24 << 20;
 
 // A server is early in a step once it has waited for this share of the time that its last step kept it busy. The last
 // server waits too, for the two hops of the summaries, but on one core that is under a tenth
-// (journal/when-to-send-records.md).
+// (journal/decisions/when-to-send-records.md).
 constexpr double kWaitOfAnEarlyServer = 0.15;
 // A server that has waited for a whole step and this much more sends its records, whether their holders are early or
 // not.
 constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
 
 // The balancer is told of a server's waits for cells as if they were work, up to this share of its busy time. In a
-// galaxy's core they are 0.2 in every step. Longer ones come from a slow peer (journal/what-faults-cost.md).
+// galaxy's core they are 0.2 in every step. Longer ones come from a slow peer (journal/trials/what-faults-cost.md).
 constexpr double kMaxWaitInALoad = 0.25;
+
+// A server is late if it takes this many times as long as the mean one. About a fifth of a day's servers do. Even
+// without queries, the last of 24 takes 1.5 times as long, and that of 320 2.7 (journal/decisions/the-last-server.md).
+constexpr double kLateOverTheMean = 1.25;
+// A walk begins by joining the top of the tree and reading its peers' cells.
+constexpr double kShareOfAWalkWithoutCost = 0.1;
 
 // A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
 constexpr uint32_t kMaxPassesWithoutAudit = 4;
 
-// Hot slices (journal/hot-slices.md). A server that is never idle still advances them once they are this far behind.
+// Hot slices (journal/decisions/hot-slices.md). Even a busy server advances them once they are this far behind.
 constexpr uint64_t kMaxLagOfHotSlices = 8;
 // One job applies changes to about this many particles, in 3 ms of one core. The step may have to wait for it.
 constexpr uint64_t kParticlesOfAWarmingJob = 200'000;

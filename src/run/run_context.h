@@ -8,6 +8,7 @@
 #include "run/inbox.h"
 #include "run/local_domain.h"
 #include "run/meter.h"
+#include "run/pace.h"
 #include "run/params.h"
 #include "run/run_host.h"
 #include "run/trace.h"
@@ -22,6 +23,7 @@ struct RunContext {
   const double reach_margin;
   Meter meter;
   uint64_t least_count_to_build_early = kLeastCountToBuildEarly;
+  Pace pace;
 
   std::map<Round, RoundInbox> inboxes;
 

@@ -37,6 +37,11 @@ std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
 
 bool is_scrambled(const pb::Run& run) { return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled); }
 
+Pace::Mean mean_of(const pb::Costs& costs, const Physics& physics) {
+  const double walk_s = costs.seconds().contains("forces") ? costs.seconds().at("forces") : 0;
+  return {walk_s / physics.substeps, costs.mean_busy_s() / physics.substeps};
+}
+
 void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
   std::string details;
   for (const auto& [phase, time_s] : costs.seconds()) details += fmt::format(" {}_s={:.3f}", phase, time_s);
@@ -76,7 +81,7 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
       random_(parts.seed),
       context_{parts.self,         parts.host,
                parts.domain,       from_wire(run_.physics()),
-               parts.reach_margin, Meter(parts.clock, parts.executor)},
+               parts.reach_margin, Meter(parts.clock, parts.executor, parts.queue)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
       warmer_(parts.self, parts.executor, parts.queue, parts.store, parts.domain.hot_slices(), context_.physics),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
@@ -106,6 +111,8 @@ void StepRunner::assign(const pb::StepPlan& plan, SharedLayout layout) {
   for (const pb::StepPlan::Allowance& allowance : plan.allowances()) {
     if (allowance.server() == context_.self) assignment.allowance = {allowance.count(), allowance.memory_bytes()};
   }
+  if (!plan.finished().empty())
+    context_.pace.compare_with(mean_of(plan.finished().rbegin()->costs(), context_.physics));
   assignments_[step] = std::make_shared<const Assignment>(std::move(assignment));
   warmer_.add_plan(step, layout);
   newest_layout_ = std::move(layout);
@@ -127,7 +134,7 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
         if (output.preview) context_.host.report(loads_of(output));
         end_step(std::move(output));
         // The pool shows nothing until this step is stored. Waiting for idle time gained nothing
-        // (journal/hot-slices.md).
+        // (journal/decisions/hot-slices.md).
         replicator_.send_all();
       });
 }
@@ -214,6 +221,8 @@ void StepRunner::schedule() {
   std::optional<Job> job = next_job();
   if (job) return run(std::move(*job));
 
+  context_.meter.stop_computing();
+  executor_.set_precedence(queue_, Precedence::none);
   // A server that waits for cells may well be the last.
   const bool awaits_cells = task_ && task_->stage() == StepTask::Stage::walk;
   if (!awaits_cells) replicator_.idle();
@@ -226,6 +235,8 @@ void StepRunner::run(Job job) {
   is_computing_ = true;
   context_.domain.set_has_mail(false);
   context_.meter.charge_wait(awaited_);
+  context_.meter.start_computing();
+  executor_.set_precedence(queue_, context_.pace.is_late(clock_.now()) ? Precedence::urgent : Precedence::none);
   trace_job(context_.self, step_, job.phase, task_ ? task_->name_of_stage() : "none");
   // The top is taken as soon as it has come, so a job before that only fills a wait.
   task_ && task_->awaits_summaries() ? replicator_.idle() : replicator_.busy();
@@ -386,8 +397,9 @@ pb::Report StepRunner::loads_of(const StepOutput& output) {
   pb::Report report;
   report.set_step(step_.value);
   const Meter& meter = context_.meter;
-  const double waited_s = std::min(meter.time_s("wait_remote_mass"), kMaxWaitInALoad * meter.busy_s());
-  const double busy_s = meter.busy_s() + waited_s;
+  // Queries come in bursts, and give way on a late server. So the time that they took says nothing of a later step.
+  const double own_s = meter.busy_s() - meter.lost_to_queries_s();
+  const double busy_s = own_s + std::min(meter.time_s("wait_remote_mass"), kMaxWaitInALoad * own_s);
   const double cpu_s = meter.busy_s() > 0 ? meter.cpu_s() * busy_s / meter.busy_s() : meter.cpu_s();
   const ServerLoad load{.id = context_.self,
                         .busy_s = busy_s / context_.physics.substeps,

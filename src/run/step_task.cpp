@@ -1,6 +1,7 @@
 #include "run/step_task.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "run/forecast_sharing.h"
 
@@ -225,6 +226,7 @@ std::optional<Job> StepTask::await_top() {
     context_.distribution = std::make_shared<const Distribution>(std::move(result->distribution));
     migrants_.reset();
     pass_has_work_ = true;
+    context_.pace.begin_walk(context_.meter.now(), std::reduce(counts_.begin(), counts_.end()));
     stage_ = Stage::walk;
   } else {
     if (std::exchange(is_repeat_, true)) throw DataError("a round with exact counts was not complete");
@@ -264,8 +266,12 @@ std::optional<Job> StepTask::walk() {
         pass_has_work_ = turn.output.more;
         const double cost = turn.cost - std::exchange(pass_cost_, turn.cost);
         cost_ += cost;
-        context_.host.worked(cost, context_.meter.busy_s() - busy_before_s);
-        if (turn.stage == ForcePass::Stage::finished) stage_ = Stage::kick;
+        const double busy_s = context_.meter.busy_s() - busy_before_s;
+        context_.host.worked(cost, busy_s);
+        context_.pace.walked(cost, busy_s);
+        if (turn.stage != ForcePass::Stage::finished) return;
+        context_.pace.end_walk();
+        stage_ = Stage::kick;
       });
 }
 

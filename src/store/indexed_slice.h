@@ -16,7 +16,7 @@ namespace driftwell {
 
 // One byte names a block. Blocks grow when a slice would otherwise have more.
 constexpr size_t kMaxIndexedBlocks = 256;
-// The smallest block. journal/stored-for-reading.md compares sizes.
+// The smallest block. journal/decisions/stored-for-reading.md compares sizes.
 constexpr size_t kIndexedBlockParticles = 1024;
 
 struct IndexedBlock {

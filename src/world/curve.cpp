@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <span>
 
@@ -53,6 +54,17 @@ Key last_key(Key first, int level) {
 
 GridVector position_at(const Particles& particles, size_t i) {
   return {particles.position[0][i], particles.position[1][i], particles.position[2][i]};
+}
+
+GridVector foreseen_position(const Particles& particles, size_t i, double drift_scale) {
+  GridVector position = position_at(particles, i);
+  for (int axis = 0; axis < 3; ++axis) {
+    const double move = static_cast<double>(particles.velocity[axis][i]) * drift_scale;
+    int64_t moved = 0;
+    if (std::abs(move) < 0x1p62 && !__builtin_add_overflow(position[axis], static_cast<int64_t>(move), &moved))
+      position[axis] = moved;
+  }
+  return position;
 }
 
 // A table of equal cells over a box, which gives the range of each. A range is a union of whole cells but for the two
@@ -213,16 +225,17 @@ std::vector<Cuts::Stray> not_at_home(const uint32_t* entries, Chunk chunk, uint3
 }
 
 // The particles that one window does not show to be at home. Any window is right, so it can be laid before they move.
-std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, size_t home, const MoveChunk& move) {
+std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, size_t home, const Drift& drift) {
   std::vector<Cuts::Stray> all;
   if (particles.size() < kFewestForWindow) {
-    if (!particles.empty()) move(0, particles.size());
+    if (!particles.empty()) drift.move(0, particles.size());
     for (uint32_t i = 0; i < particles.size(); ++i) all.push_back({i, Window::kUnsettled});
     return all;
   }
-  const Window window = window_for(cuts, particles.size(), [&](size_t i) { return position_at(particles, i); });
+  const Window window =
+      window_for(cuts, particles.size(), [&](size_t i) { return foreseen_position(particles, i, drift.scale); });
   const auto parts = map_chunks(particles.size(), [&](Chunk chunk) {
-    move(chunk.begin, chunk.end);
+    drift.move(chunk.begin, chunk.end);
     std::array<uint32_t, kChunkParticles> entries;
     window.look_up(particles, chunk, entries.data());
     return not_at_home(entries.data(), chunk, static_cast<uint32_t>(home));
@@ -269,19 +282,18 @@ size_t Cuts::range_of(const Key& key) const {
 }
 
 std::vector<Cuts::Stray> Cuts::strays(const Particles& particles, size_t home) const {
-  return strays_after([](size_t, size_t) {}, *this, particles, home);
+  return strays_after({[](size_t, size_t) {}}, *this, particles, home);
 }
 
-std::vector<Cuts::Stray> strays_after(const MoveChunk& move, const Cuts& cuts, const Particles& particles,
-                                      size_t home) {
+std::vector<Cuts::Stray> strays_after(const Drift& drift, const Cuts& cuts, const Particles& particles, size_t home) {
   using Stray = Cuts::Stray;
   DW_CHECK(particles.size() <= UINT32_MAX);
   if (cuts.starts().size() == 1 && home == 0) {
-    for_chunks(particles.size(), [&](Chunk chunk) { move(chunk.begin, chunk.end); });
+    for_chunks(particles.size(), [&](Chunk chunk) { drift.move(chunk.begin, chunk.end); });
     return {};
   }
   home = std::min(home, cuts.starts().size());
-  std::vector<Stray> found = suspects(cuts, particles, home, move);
+  std::vector<Stray> found = suspects(cuts, particles, home, drift);
   std::vector<Stray*> open;
   for (Stray& stray : found) {
     if (stray.range & Window::kUnsettled) open.push_back(&stray);

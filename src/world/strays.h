@@ -7,10 +7,13 @@
 
 namespace driftwell {
 
-// Moves the particles in [begin, end), which are one chunk (chunks.h). Several threads may call it at once.
-using MoveChunk = std::function<void(size_t begin, size_t end)>;
+struct Drift {
+  // Moves the particles in [begin, end), which are one chunk (chunks.h). Several threads may call it at once.
+  std::function<void(size_t begin, size_t end)> move;
+  double scale = 0;  // From a velocity to about how far that moves its particle. It affects only the speed.
+};
 
-// The same as Cuts::strays after `move` has been called for every chunk.
-std::vector<Cuts::Stray> strays_after(const MoveChunk& move, const Cuts& cuts, const Particles& particles, size_t home);
+// The same as Cuts::strays after every chunk has been moved.
+std::vector<Cuts::Stray> strays_after(const Drift& drift, const Cuts& cuts, const Particles& particles, size_t home);
 
 }  // namespace driftwell

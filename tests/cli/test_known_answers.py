@@ -56,7 +56,7 @@ def test_a_cold_sphere_collapses_in_its_free_fall_time(evolve):
 
 @pytest.mark.parametrize("n, bulge_tolerance", [(30_000, 0.25), (200_000, 0.12)])
 def test_a_built_in_galaxy_is_near_equilibrium(n, bulge_tolerance, evolve):
-    """With few particles the bulge swells by a fifth (journal/built-in-models.md)."""
+    """With few particles the bulge swells by a fifth (journal/decisions/built-in-models.md)."""
     model, flags = f"merger:n={n},separation=2000,speed=0", ("--softening", 0.1, "--dt", 0.0005)
     start, end = evolve(model, 0, *flags).snapshot(), evolve(model, 200, *flags).snapshot()
     for type, tolerance in (1, 0.03), (2, 0.1), (3, bulge_tolerance):

@@ -25,7 +25,9 @@ def test_any_number_of_threads(evolve):
 
 
 @pytest.mark.parametrize("version, seed, steps, digest", [(9, 3, 2, "bb0904d59f7933b64cacb6d937b781aa"),
-                                                          (10, 1, 1, "caaa76a42147cc62bbd322f41faff754")])
+                                                          (10, 1, 1, "caaa76a42147cc62bbd322f41faff754"),
+                                                          (11, 2, 1, "e6747248338d240b4cd811b2cad0d9fa"),
+                                                          (12, 4, 2, "d99d3ed2e24ad9d3fed6c4fd3c84445b")])
 def test_large_runs_keep_their_bits(evolve, version, seed, steps, digest):
     """From 200,000 particles on, version 10 takes shortcuts. The digest of version 9 is from release 0.5."""
     flags = "--softening", 0.3, "--physics-version", version
@@ -60,6 +62,11 @@ def test_export_and_restart(make, rng, evolve):
 def test_a_hundred_steps_forward_and_back(evolve):
     there = evolve("merger:n=10000", 100, "--dt", 0.002)
     assert evolve(there.path, 100, "--dt", -0.002).digests == there.digests[::-1]
+
+
+def test_a_run_with_coarser_kicks_goes_back_too(evolve):
+    there = evolve("merger:n=2e5", 2, "--dt", 0.002)
+    assert evolve(there.path, 2, "--dt", -0.002).digests == there.digests[::-1]
 
 
 def move_one(file):

@@ -27,7 +27,9 @@ def stream(rng: np.random.Generator, height: float) -> np.ndarray:
 
 @pytest.mark.parametrize("shape, height, mass, softening, kernel", [
     (shell, 1.5, 300, 0.1, "spline"), (shell, 0.3, 1e4, 0.3, "spline"), (shell, 0.1, 1, 0.05, "spline"),
-    (ring, 0.7, 0.15, 0.08, "spline"), (ring, 0.03, 0.3, 0.15, "plummer"),
+    (shell, 0.6, 1000, 0.5, "spline"), (shell, 0.4, 20, 0.03, "spline"), (shell, 0.04, 100, 0.02, "spline"),
+    (ring, 0.02, 20, 0.25, "spline"), (ring, 0.7, 0.15, 0.08, "spline"),
+    (ring, 0.03, 0.3, 0.15, "plummer"),
     (stream, 0.1, 0.01, 0.04, "spline"), (stream, 0.3, 0.05, [0, 0.4, 0.06, 0, 0, 0], "spline")])
 def test_in_a_halo(shape: Any, height: float, mass: float, softening: Any, kernel: str, rng: np.random.Generator,
                    evolve: Any) -> None:

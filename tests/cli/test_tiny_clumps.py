@@ -1,4 +1,6 @@
-"""A step's kicks meet the accuracy in a clump far smaller than its softening. See journal/bugs/clumps-on-the-position-grid.md."""
+"""A step's kicks meet the accuracy in a clump far smaller than its softening.
+
+See journal/bugs/closed/clumps-on-the-position-grid.md."""
 
 import numpy as np
 import pytest

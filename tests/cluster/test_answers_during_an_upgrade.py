@@ -34,6 +34,7 @@ def test_no_server_of_0_6_has_a_part_in_an_upgraded_servers_analysis(tmp_path, m
         old = masses_from(labs, "a")
         replace_program(labs, "c")
         wait_until(lambda: "of the servers' protocol" in labs.log("c").read_text(), "c to be refused")
+        wait_until(lambda: labs.log("c").read_text().count("c of lab c is at") == 2, "c to listen")
         assert labs.request("c", "/v1/steps/1/bound?galaxy=2").status == 503
         upgrade(labs, monkeypatch)
         upgraded = [masses_from(labs, name) for name in "abc"]

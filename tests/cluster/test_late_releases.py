@@ -1,4 +1,6 @@
-"""A release that a proxy delivers long after its client gave up. See journal/bugs/release-held-up-by-the-network.md."""
+"""A release that a proxy delivers long after its client gave up.
+
+See journal/bugs/closed/release-held-up-by-the-network.md."""
 
 import json
 

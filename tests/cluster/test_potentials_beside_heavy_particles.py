@@ -98,18 +98,52 @@ def test_heavy_particles_that_overfill_one_model(start_pool: Any, tmp_path: Path
     assert np.array_equal(np.isin(world.id, deep)[is_clear], (world.potential < limit)[is_clear])
 
 
-def test_an_answer_says_how_deep_a_well_of_the_crowd_it_can_lack(start_pool: Any, tmp_path: Path) -> None:
-    rng = np.random.default_rng(8)
-    snapshot = with_retinue(rng, blob(rng, 75_000, 50)) + blob(rng, 75_000, 50)
-    flags = "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 0.01, 1e-9).flags(), "--steps", 0
+def pool_and_truth(start_pool: Any, folder: Path, snapshot: Snapshot, softening: float) -> tuple[Any, Snapshot]:
+    workload = Workload(snapshot, softening, 1e-9)
+    flags = "--ic", write_hdf5(folder / "in.hdf5", snapshot), *workload.flags(), "--steps", 0
     pool = start_pool(*flags, "--stay", "--servers", 2)
-    driftwell("evolve", *flags, "--forces", "--threads", 2, "--out", tmp_path / "true.hdf5")
-    world = read_hdf5(tmp_path / "true.hdf5")
+    driftwell("evolve", *flags, "--forces", "--threads", 2, "--out", folder / "true.hdf5")
     pool.wait_for_step(0)
-    assert "missing_well" not in arrays(pool, "profile", rmax=1e5)
-    errors = []
+    return pool, read_hdf5(folder / "true.hdf5")
+
+
+def mean_potential(pool: Any, **selection: Any) -> float:
+    return float(arrays(pool, "profile", rmax=1e5, scale="linear", bins=1, mean="potential",
+                        **selection)["mean_potential"][0])
+
+
+CROWDS = {"a crowd": lambda rng: with_retinue(rng, blob(rng, 75_000, 50)) + blob(rng, 75_000, 50),
+          "a few among very many": lambda rng: with_retinue(rng, blob(rng, 300, 5)) + blob(rng, 600_000)}
+
+
+@pytest.mark.parametrize("case", CROWDS)
+def test_no_well_is_missing_however_many_particles_there_are(case: str, start_pool: Any, tmp_path: Path) -> None:
+    pool, world = pool_and_truth(start_pool, tmp_path, CROWDS[case](np.random.default_rng(8)), 0.01)
     for i in np.flatnonzero(world.mass == NEIGHBOUR)[:30]:
-        one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
-        errors.append(abs(one["mean_potential"][0] / world.potential[i] - 1))
-    softened_well = Workload.G * world.mass.max() / 0.01
-    assert 4e-3 < max(errors) <= one["missing_well"] < 2 * softened_well / np.abs(world.potential).min()
+        assert mean_potential(pool, ids=world.id[i]) == pytest.approx(world.potential[i], rel=4e-3)
+
+
+def test_a_cluster_of_nothing_but_pairs(start_pool: Any, tmp_path: Path) -> None:
+    """Every particle lies in its partner's well, and their corrections are too many for one scan."""
+    rng = np.random.default_rng(9)
+    first = blob(rng, 120_000, 50)
+    second = Snapshot.of(first.position + on_spheres(rng, rng.uniform(1e-4, 1e-3, len(first))), 1, first.mass)
+    pool, world = pool_and_truth(start_pool, tmp_path, first + second, 1e-4)
+    assert mean_potential(pool) == pytest.approx(world.potential.mean(), rel=2e-4)
+    limit = np.median(world.potential)
+    deep = arrays(pool, "particles", cut=f"potential::{limit}", fields="ids")["ids"]
+    assert len(set(deep)) == len(deep)
+    is_clear = np.abs(world.potential / limit - 1) > 5e-3
+    assert np.array_equal(np.isin(world.id, deep)[is_clear], (world.potential < limit)[is_clear])
+
+
+@pytest.mark.parametrize("systems", [500, 20_000])
+def test_any_number_of_separate_systems(systems: int, start_pool: Any, tmp_path: Path) -> None:
+    """P297. One model has room for about a hundred."""
+    rng = np.random.default_rng(10)
+    clumps = blob(rng, 100_000, 100, 1e-2)
+    clumps.position += np.repeat(rng.uniform(-1000, 1000, (systems, 3)), len(clumps) // systems, axis=0)
+    pool, world = pool_and_truth(start_pool, tmp_path, clumps, 1e-3)
+    assert mean_potential(pool) == pytest.approx(world.potential.mean(), rel=1e-3)
+    for i in range(0, len(world), 5000):
+        assert mean_potential(pool, ids=world.id[i]) == pytest.approx(world.potential[i], rel=4e-3)

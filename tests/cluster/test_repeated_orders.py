@@ -1,4 +1,4 @@
-"""An order acts once, on the thing that its author saw. See journal/bugs/retried-command-acted-twice.md."""
+"""An order acts once, on the thing that its author saw. See journal/bugs/closed/retried-command-acted-twice.md."""
 
 import json
 import time

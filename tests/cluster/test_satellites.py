@@ -36,7 +36,7 @@ def test_stripped_satellites_against_direct_unbinding(first_seed, serve, tmp_pat
         outputs, softening = satellites.strip(seed, tmp_path, n, outputs=2)
         start, *later = (scaled(world[-n:], SOFTENING / softening) for world in outputs)
         worlds += later
-        remnants += [satellites.remnant(start, world, SOFTENING) for world in later]
+        remnants += [satellites.remnant(start, world, SOFTENING, passes=20) for world in later]
     pool = serve(sum(worlds[1:], worlds[0]))
 
     errors = []

@@ -47,7 +47,7 @@ def test_the_tail_and_its_causes_are_told_apart(tmp_path):
     timeline = Timeline(tmp_path, critical_path.read(tmp_path), plan, START)
 
     assert [cause for cause, _, _ in timeline.why_last("forces and kick")] == [
-        "more computing than it usually has", "other threads or the host took its core",
+        "more computing than it usually has", "other work took its core",
         "waiting for others", "a fault"]
     text = timeline.describe()
     assert "forces and kick      1.10  1.10  3.10" in text

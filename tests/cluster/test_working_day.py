@@ -91,3 +91,16 @@ def test_a_short_day_gives_a_figure_only_if_its_digests_are_right(tmp_path):
     reference.write_text(json.dumps(dict(step=2, digest="other")))
     report = working_day("report", logs, "--reference", reference)
     assert report.returncode == 1 and "steps_per_hour" not in report.stdout
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for its network")
+def test_a_long_day_has_a_second_run_and_a_series_and_reports_what_servers_hold(tmp_path):
+    logs = tmp_path / "logs"
+    day = working_day("local", "--program", BINARY, "--servers", 3, "--particles", 1e4, "--seconds", 4, "--seed", 1,
+                      "--long", "--no-faults", "--no-researchers", "--warm-up-steps", 3, "--evolve-seconds", 5,
+                      "--scratch", tmp_path, "--logs", logs)
+    assert day.returncode == 0, day.stdout + day.stderr
+    last_look = json.loads((logs / "watch.jsonl").read_text().splitlines()[-1])
+    assert {"second_step", "series_rows", "snapshot_files"} <= set(last_look), last_look
+    assert "memory, MB: the highest peak" in day.stdout
+    assert "3 of 3 servers that never restarted" in day.stdout

@@ -12,6 +12,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -24,7 +25,7 @@ from unittest import mock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults import campaign, operations
+from faults import campaign, operations, ordinary_network
 from faults.catalogue import rare
 from faults.sickness import Sickness, build_shims
 from faults.stage import Stage
@@ -56,6 +57,9 @@ class FullStage(Stage):
         sickness = {server.name: Sickness(server, out, shims) for server in pool.servers if shims}
         for server in pool.servers:
             self._wrap_start(server, sickness[server.name].environment if shims else {})
+        if options.ordinary_network:
+            ports = [server.command[server.command.index("--address") + 1].split(":")[1] for server in pool.servers]
+            self._forwarder = ordinary_network.begin(ports, seed)
         super().__init__(pool, out, seed)
         self.sickness = {machine: sickness.get(machine.name) for machine in self.machines}
 
@@ -116,6 +120,12 @@ class FullStage(Stage):
                 if self._further_clients:
                     self._further_clients.kill()
 
+    def expect_health(self):
+        super().expect_health()
+        if self._options.ordinary_network:  # So the record shows whether the next fault met any stripes.
+            metrics = b"".join(self.pool.request("/metrics", machine.server).body for machine in self.machines)
+            self.note("stripes", count=sum(map(int, re.findall(rb"^driftwell_stripes (\d+)", metrics, re.MULTILINE))))
+
     def expect_every_kind_of_answer(self):
         """This ends a campaign, so the further clients now read back all that was promised."""
         super().expect_every_kind_of_answer()
@@ -156,6 +166,8 @@ def main():
     parser.add_argument("--series", action="store_true", help="add a client that orders, awaits and deletes series")
     parser.add_argument("--own-snapshots", action="store_true",
                         help="keep snapshots in each server's own folder, as a real pool does, and check their copies")
+    parser.add_argument("--ordinary-network", action="store_true",
+                        help="small packets, Reno and 30 ms between the servers; needs the target day_forwarder")
     parser.add_argument("--memory", metavar="SIZE", help="every server's --memory")
     parser.add_argument("--disk", metavar="SIZE", help="every server's --disk")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder for the record, which is otherwise deleted")

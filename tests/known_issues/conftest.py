@@ -1,6 +1,6 @@
 """Each test here stages an open bug, and ends with the promise that it breaks:
 
-    with known_issue("NAME"):  # From support.known_issue. The bug is that of journal/bug-NAME.md.
+    with known_issue("NAME"):  # From support.known_issue. The bug is that of journal/bugs/open/NAME.md.
         assert ...
 
 Only that assertion is expected to fail. Give `always=False` if the bug does not show in every run. The README lists these

@@ -1,11 +1,12 @@
 #include "tests/sim/core.h"
 
 #include <algorithm>
+#include <ctime>
 
 namespace driftwell::sim {
 namespace {
 
-// These were measured on one-core virtual machines. journal/false-alarms.md has the stalls.
+// These were measured on one-core virtual machines. journal/decisions/false-alarms.md has the stalls.
 constexpr Duration kThrottlePeriod = 20ms;
 constexpr double kPacketS = 30e-6;      // At each end.
 constexpr double kByteS = 5e-9;         // Likewise.
@@ -23,6 +24,17 @@ Duration from_seconds(double time_s) { return std::chrono::ceil<Duration>(std::c
 
 Core::Core(Timeline& timeline) : timeline_(timeline), phase_(timeline.chance.between(0ms, kThrottlePeriod)) {}
 
+double Core::measure(const Task& task) {
+  const auto cpu_time_s = [] {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  };
+  const double before_s = cpu_time_s();
+  task();
+  return cpu_time_s() - before_s;
+}
+
 void Core::hold(double particles) {
   constexpr double kSlack = 1.1;
   if (particles <= kSlack * most_particles_) return;
@@ -36,6 +48,7 @@ Duration Core::carry(Lane lane, double bytes) {
   const Duration time = from_seconds(cpu_s / speed);
   const Instant now = timeline_.now();
   used_s_ += cpu_s;
+  upkeep.packets_s += cpu_s;
   network_time_ += time;
   const auto own = static_cast<size_t>(lane);
   for (size_t each = own; each < kLanes; ++each) lane_free_[each] = std::max(lane_free_[each], now) + time;

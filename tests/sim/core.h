@@ -32,6 +32,17 @@ class Core {
   void run(const Task& job, Task done, Timeline::Actor& actor);
   Duration cpu_time() const;
 
+  // What the protocol costs beside the steps' work, in seconds of CPU time.
+  struct Upkeep {
+    double packets_s = 0;  // By the model.
+    // These are measured on the computer that runs the simulation, so they must not affect it.
+    double loop_s = 0;
+    double planning_s = 0;
+  };
+  // Runs the task, and returns the real CPU time that it took.
+  static double measure(const Task& task);
+
+  Upkeep upkeep;
   double speed = 1;
   double slowness = 1;  // Jobs take this many times their CPU time, as on a crowded host.
   // Before Linux 6.12 a server cannot ask that its loop runs first, and a slow one stands still for much longer.

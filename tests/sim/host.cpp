@@ -228,6 +228,18 @@ void Host::start() {
       Environment{process.runtime, process.runtime, process.net, disk, process.store, world_.signatures}, config());
 }
 
+void Host::leave_within(Duration limit) {
+  if (!up()) return;
+  if (limit <= Duration{}) {
+    world_.timeline.count(name(), "(sim) exits, out of time");
+    return crash();
+  }
+  pb::Command drain;
+  drain.set_drain(name());
+  command(drain, [](const pb::Reply&) {});
+  world_.timeline.after(1s, [this, limit, start = starts_] { start == starts_ ? leave_within(limit - 1s) : void(); });
+}
+
 bool Host::upload(const SliceRecord& record) {
   if (!responsive()) return false;
   try {

@@ -78,6 +78,9 @@ class Host {
   void start();
   void crash();
   void restart();
+  // As after SIGTERM (app/server.cpp): it asks to be drained every second, and exits once it is dismissed or out of
+  // time.
+  void leave_within(Duration limit);
   void cut_power();
   // Cuts the power too.
   void empty_disk();

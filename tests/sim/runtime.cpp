@@ -26,7 +26,10 @@ void Runtime::after(Duration delay, Task task) {
 
 void Runtime::run_when_possible(Task task) {
   const Duration wait = core_->time_until_running();
-  wait == Duration{} ? task() : after(wait, std::move(task));
+  if (wait > Duration{}) return after(wait, std::move(task));
+  Core& core = *core_;  // The task may end the process.
+  const double cost_s = Core::measure(task);
+  core.upkeep.loop_s += cost_s;
 }
 
 void Runtime::submit(Queue queue, Task job, Task done) {
@@ -94,7 +97,8 @@ void Runtime::start_next(size_t queue) {
   if (computes || (charges_side_jobs_ && queue >= static_cast<size_t>(Queue::side))) cpu_time_ += duration;
   const Duration until_effect = timeline_.chance.between(Duration{}, duration);
   const auto take_effect = [this, queue, finish, rest = duration - until_effect] {
-    std::exchange(queues_[queue].front().work, {})();
+    const Task work = std::exchange(queues_[queue].front().work, {});
+    core_&& queue == static_cast<size_t>(Queue::plan) ? void(core_->upkeep.planning_s += Core::measure(work)) : work();
     timeline_.after(rest, finish, &actor_);
     after_job_();
   };

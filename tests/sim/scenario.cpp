@@ -57,7 +57,7 @@ Scenario::Scenario(Chance& chance, const Options& options)
   job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);
   if (options.drill) prepare_drill(chance);
-  if (options.day) prepare_day();
+  if (options.day) prepare_day(options.real_particles_per_server);
   if (options.hostile) prepare_attack(chance);
   if (!options.staged.empty()) prepare_situation(options.staged, *this);
 }
@@ -136,16 +136,15 @@ void Scenario::prepare_drill(Chance& chance) {
   between_labs = 10ms;
 }
 
-// Each server stands for one with two million particles. They stand still, so that they stay where the plan has them.
-void Scenario::prepare_day() {
-  constexpr uint64_t kRealParticlesPerServer = 2'000'000;
+// The particles stand still, so that they stay where the plan has them.
+void Scenario::prepare_day(uint64_t real_particles_per_server) {
   founding = Founding::then_submit;
   slowest_first_contact = members > 256 ? 2s : 200ms;
   start_up = 30ms * static_cast<int64_t>(members);
   submit_after = start_up + 12s;
   between_labs = 15ms;
   steady_clocks = true;
-  particle_weight = kRealParticlesPerServer * members / job.initial.size();
+  particle_weight = real_particles_per_server * members / job.initial.size();
   job.physics.dt *= 1e-12;
   *job.run.mutable_physics() = to_wire(job.physics);
   job.run.set_keep_every(100);

@@ -12,6 +12,7 @@ namespace driftwell::sim {
 struct Options {
   std::optional<size_t> servers;
   std::optional<size_t> particles;
+  uint64_t real_particles_per_server = 2'000'000;  // For which a server of the working day stands.
   std::string only;          // Only the drill's faults, or the attacks, that have this in their names.
   std::string staged;        // The situation of staging.h that takes the place of the storm, if any.
   bool calm = false;         // No faults, and the product's own settings: for counting peers and messages.
@@ -36,7 +37,7 @@ struct Job {
   Particles initial;
 
   // Its particles are put in the servers' stores, and not made by them from a model.
-  bool uploaded() const { return run.model().empty() && run.parent() == 0; }
+  bool uploaded() const { return run.model().empty() && (run.parent() == 0 || run.has_initial()); }
 };
 
 struct Scenario {
@@ -88,7 +89,7 @@ struct Scenario {
   void choose_servers(Chance& chance, const Options& options);
   void choose_hardships(Chance& chance);
   void prepare_drill(Chance& chance);
-  void prepare_day();
+  void prepare_day(uint64_t real_particles_per_server);
   void prepare_attack(Chance& chance);
 };
 

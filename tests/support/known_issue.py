@@ -9,11 +9,11 @@ from support.program import ROOT
 
 @contextlib.contextmanager
 def known_issue(name, always=True):
-    """The assertion or `wait_until` in this block is expected to fail, for the bug of journal/bug-NAME.md.
+    """The assertion or `wait_until` in this block is expected to fail, for the bug of journal/bugs/open/NAME.md.
 
     Any other error fails the test, as does any failure outside the block. If the bug `always` shows, so does a pass.
     """
-    entry = f"journal/bug-{name}.md"
+    entry = f"journal/bugs/open/{name}.md"
     assert (ROOT / entry).exists(), f"{entry} does not describe this bug"
     try:
         yield

@@ -20,7 +20,7 @@ constexpr double kStretchNs = 2;  // The same, for the peers of each stretch, ho
 
 constexpr double kLoadedBytes = 160;  // Read for each particle of a slice that is taken over: a base and its changes.
 
-// These are fitted to a working day on 80 one-core virtual machines. See journal/balancing-noisy-machines.md.
+// These are fitted to a working day on 80 one-core virtual machines. See journal/decisions/balancing-noisy-machines.md.
 constexpr double kLingering = 0.5;
 constexpr double kCrowdingChance = 0.16;  // That it changes in a step.
 constexpr double kCrowdingKept = 0.75;    // In a change.

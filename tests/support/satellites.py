@@ -68,18 +68,23 @@ def unbind(particles: Snapshot, deepest: float, frame: Floats, softening: float)
     return particles[np.argsort(-depth)]
 
 
-def remnant(start: Snapshot, now: Snapshot, softening: float) -> tuple[Snapshot, Floats]:
-    """What is bound now, and its centre. Unlike the queries, this knows which particles began in the nucleus."""
+def remnant(start: Snapshot, now: Snapshot, softening: float, passes: int = 2) -> tuple[Snapshot, Floats]:
+    """What is bound now, and its centre. Unlike the queries, this knows which particles began in the nucleus.
+
+    Each pass gives the next a better frame. A remnant that is barely bound needs more than two to settle."""
     kinetic = ((start.velocity - start.velocity.mean(axis=0))**2).sum(axis=1) / 2
     nucleus = now[np.argsort(kinetic - 8 * depths(start, start[::8], 3 * softening))[:200]]
     while len(nucleus) > 60:
         nucleus = nucleus[np.argsort(np.linalg.norm(nucleus.position - nucleus.position.mean(axis=0), axis=1))[:-5]]
     deepest = 1.5 * depths(now[::50] + nucleus, now, softening).max()
-    for _ in range(2):  # The first result gives a better frame.
-        bound = unbind(now, deepest, nucleus.velocity.mean(axis=0), softening)
+    for _ in range(passes):
+        frame = nucleus.velocity.mean(axis=0)
+        bound = unbind(now, deepest, frame, softening)
         if len(bound) < FEWEST_BOUND:
             return now[:0], np.full(3, np.nan)
         nucleus = bound[:max(100, len(bound) // 20)]
+        if np.array_equal(nucleus.velocity.mean(axis=0), frame):
+            break
     return bound, bound.position[:max(FEWEST_BOUND, len(bound) // 20)].mean(axis=0)
 
 

@@ -76,7 +76,7 @@ void HotRegions::observe(const std::vector<Bin>& bins, size_t servers) {
 void HotRegions::predict(Draft& draft, double steps) const {
   for (const Region& region : regions_) {
     // A galaxy's centre can move by its own width in each step. It then counts as ordinary work of its slice, which it
-    // leaves far less often (journal/who-is-last.md).
+    // leaves far less often (journal/trials/who-is-last.md).
     const bool is_narrow = region.end.place - region.begin.place < kNarrowRegion * draft.mean_owned;
     if (is_narrow && region.age < kStepsToFollowANarrowRegion) continue;
     const double begin = region.begin.place + steps * region.begin.velocity;

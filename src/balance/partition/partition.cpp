@@ -77,7 +77,9 @@ void age_loans(const Draft& draft, Partition& partition) {
   const int min_age = partition.basis == Basis::measured ? 0 : kYoungLoanSteps;
   std::map<SliceId, int> loans;
   for (const DraftSlice& slice : draft.slices) {
-    if (slice.lent) loans[slice.id] = std::max(partition.loans[slice.id] + 1, min_age);
+    const Worker& owner = draft.workers[slice.owner];
+    const bool is_for_good = owner.is_guest && owner.draining;  // A guest that leaves does not return.
+    if (slice.lent) loans[slice.id] = std::max(partition.loans[slice.id] + 1, is_for_good ? kYoungLoanSteps : min_age);
   }
   // A server that has just taken its slices back has no backups yet, and only seems to have time for more.
   if (loans.empty() && !partition.loans.empty() && min_age == 0) partition.horizon_steps = kMinHorizonSteps;

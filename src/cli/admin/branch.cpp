@@ -4,6 +4,7 @@
 
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
+#include "cluster/catalog/edits.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/hold_restoration.h"
 #include "query/answers/snapshots.h"
@@ -27,8 +28,8 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_state_order();
   settings.clear_last_step_order();
   forget_earlier_snapshot_periods(settings);
-  settings.mutable_labels()->erase(kKeepingBeginsLabel);
-  settings.mutable_labels()->erase(kKeptEarlierLabel);
+  for (const char* label : {kKeepingBeginsLabel, kKeptEarlierLabel, kRemovedLabel, kAddedLabel})
+    settings.mutable_labels()->erase(label);
   return settings;
 }
 

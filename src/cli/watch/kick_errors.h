@@ -1,5 +1,5 @@
 // Compares the kicks that a server gave some particles with direct summation, and decides what the errors show.
-// journal/watching-the-forces.md has the measurements behind the constants.
+// journal/decisions/watching-the-forces.md has the measurements behind the constants.
 #pragma once
 
 #include <map>

@@ -17,7 +17,7 @@ namespace driftwell {
 constexpr uint32_t kCheckpointCopies = 3;
 
 // Every server has the commit of each kept step in memory and sends them all to a newcomer, and every status lists
-// the steps. So a run keeps no more than this, even if the disks have room (journal/bug-thousand-kept-steps.md).
+// the steps. So a run keeps no more than this, even if the disks have room (journal/bugs/open/thousand-kept-steps.md).
 extern const uint64_t kMaxKeptSteps;
 
 // What stays on disk has a rank, and these are the ranks from the highest to the lowest. A lower rank gets only the

@@ -9,7 +9,7 @@ namespace driftwell {
 namespace {
 
 // A replay's messages and writes cost the run time too. With these shares it loses less than two thirds of its pace to
-// lost steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
+// lost steps, and less than a fifth to other replays (journal/decisions/runs-side-by-side.md).
 constexpr double kShareOfLostSteps = 0.5, kShareOfRequests = 0.1, kShareOfRechecks = 0.04;
 constexpr double kPartOfTheOldest = 0.2, kPartOfThoseThatGoOn = 0.04;
 constexpr double kIdleShare = 0.2;  // Of a step, in which a server waits for others.

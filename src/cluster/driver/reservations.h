@@ -1,5 +1,5 @@
 // Sets servers aside for side runs that have much to do. On shared cores, the active run waits for whichever server
-// they happen to keep busiest, and its balancer takes that for a change of speed (journal/runs-side-by-side.md). Other
+// they happen to keep busiest, and its balancer sees a change of speed (journal/decisions/runs-side-by-side.md). Other
 // side runs are too short to be worth moving slices for, or get by on the idle time.
 #pragma once
 

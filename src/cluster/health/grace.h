@@ -1,5 +1,5 @@
 // How much longer than usual a server waits for a silent peer, where a silence is likely to be harmless
-// (journal/false-alarms.md). A peer whose process has exited is never waited for. These functions are pure.
+// (journal/decisions/false-alarms.md). A peer whose process has exited is never waited for. These functions are pure.
 #pragma once
 
 #include <cstdint>

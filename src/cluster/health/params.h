@@ -1,5 +1,5 @@
 // The tuned constants by which the pool judges its servers and links, with where each came from. Most are counted in
-// suspicion timeouts, so that they all grow on a noisy network. journal/who-may-work.md has the figures.
+// suspicion timeouts, so that they all grow on a noisy network. journal/decisions/who-may-work.md has the figures.
 #pragma once
 
 #include <chrono>

@@ -41,7 +41,7 @@ TEST(ScrubPace, SoIsOneThatNeedsNearlyAllOfThatTimeToRead) {
   EXPECT_LT(seconds(scrub(110'000'000'000, 100e6).length), 20 * 60);
 }
 
-// See journal/bug-scrub-is-late-on-slow-disks.md.
+// See journal/bugs/open/scrub-is-late-on-slow-disks.md.
 TEST(ScrubPace, DISABLED_SoIsOneThatNeedsLonger) { EXPECT_LT(seconds(scrub(550'000'000'000, 100e6).length), 20 * 60); }
 
 TEST(ScrubPace, ADiskThatIsTooSlowForThatIsBusyHalfOfTheTime) {

@@ -1,6 +1,6 @@
 // How a copy of an old slice gets from one server to another. The server that lacks it fetches it, one piece at a time.
 // So nobody is sent more than it can take, a copy crosses the network once, and no server takes a slice that it did not
-// ask for. Both classes are used on the loop. journal/fetching-copies.md compares this with other ways.
+// ask for. Both classes are used on the loop. journal/decisions/fetching-copies.md compares this with other ways.
 #pragma once
 
 #include <deque>

@@ -22,7 +22,7 @@ constexpr Duration kRestBetweenListings = std::chrono::seconds(2);
 using Hold = pb::Hold;
 using Presence = Leaving::Presence;
 
-constexpr std::chrono::milliseconds kReviewRestPerRun(1);  // See journal/thousands-of-runs.md.
+constexpr std::chrono::milliseconds kReviewRestPerRun(1);  // See journal/decisions/thousands-of-runs.md.
 
 bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {

@@ -1,5 +1,5 @@
-// The tuned constants of retention, repair and disk planning. journal/holds.md and journal/planning-disk-space.md say
-// where they came from.
+// The tuned constants of retention, repair and disk planning. journal/decisions/holds.md and
+// journal/decisions/planning-disk-space.md say where they came from.
 #pragma once
 
 #include <chrono>
@@ -13,7 +13,7 @@ constexpr double kMinPackedBytesPerParticle = 33;
 // A change takes 3.5 bytes in a merger.
 constexpr double kChangeBytesPerParticle = 3.5;
 
-// ---- Room, as a number of whole steps. journal/ranks-on-disk.md has the trials. ----
+// ---- Room, as a number of whole steps. journal/decisions/ranks-on-disk.md has the trials. ----
 // An advancing run's newest step is a base and a log of up to this many changes.
 constexpr uint64_t kChangesInALog = 96;
 constexpr double kStepsOfRoomToAdvance = 1 + kChangesInALog * kChangeBytesPerParticle / kPackedBytesPerParticle;
@@ -52,7 +52,7 @@ constexpr double kMinHeadroomBytes = 24e6;
 static_assert(kLastingShare < kTightShare && kTightShare < kReadersShare && kReadersShare < kCrowdedShare &&
               kCrowdedShare < kFullShare);
 
-// ---- Slow disks. journal/slow-disks.md has the trials. ----
+// ---- Slow disks. journal/decisions/slow-disks.md has the trials. ----
 // The time of a smaller write says more about the disk's latency than about its speed.
 constexpr uint64_t kMinTimedWriteBytes = 512 << 10;
 constexpr double kWriteSpeedMemoryBytes = 16e6;  // About one step of a full-size server.
@@ -105,7 +105,7 @@ constexpr std::chrono::seconds kRenewUploadEvery = std::chrono::minutes(1);
 constexpr int kMaxUploads = 4;
 constexpr std::chrono::seconds kSilenceOfAnAbandonedUpload = 3 * kRenewUploadEvery;
 
-// ---- Replays (journal/replaying-a-step.md). ----
+// ---- Replays (journal/decisions/replaying-a-step.md). ----
 // Each is a run in the cluster configuration, and stores one step when it has finished.
 constexpr int kMaxReplays = 64;
 constexpr int kMaxReplaysOfAnOwner = kMaxPinsOfAnOwner;
@@ -126,7 +126,7 @@ constexpr double kReservedWaypoints = 3;
 constexpr double kMaxWaypoints = 6;
 static_assert(kMaxWaypoints * kTimeBetweenWaypoints > kTimeThatWaypointsCover);
 
-// ---- Restoring lost steps (journal/restoring-lost-steps.md). ----
+// ---- Restoring lost steps (journal/decisions/restoring-lost-steps.md). ----
 // Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.
 constexpr int kWaitsBeforeRestoring = 9;
 // Steps for which nothing waits leave room for those for which something does.

@@ -25,7 +25,7 @@ constexpr double kSofteningInSmallestScales = 0.1;
 constexpr double kSofteningInSpheroidScales = 0.01;  // Of the outer spheroid, in a galaxy with no disc.
 
 // A galaxy shares a softening down to this share of its own, since its force error depends only weakly on that, and
-// users select components by their usual types. See journal/galaxies-among-others.md.
+// users select components by their usual types. See journal/decisions/galaxies-among-others.md.
 constexpr double kLeastShareOfHostsSoftening = 0.25;
 
 // The softened acceleration of a cusp peaks at about the value that the unsoftened one has at this radius.

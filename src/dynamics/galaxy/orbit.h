@@ -1,5 +1,5 @@
 // The orbit on which one galaxy of an encounter approaches others. Like everything in this folder it has the same bits
-// on every machine. journal/orbits-of-encounters.md compares it with what the nuclei do in real runs.
+// on every machine. journal/decisions/orbits-of-encounters.md compares it with what the nuclei do in real runs.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,5 @@
 // The numerical settings of the galaxy model. Changing any of them changes the model's particles, and so its digests.
-// journal/equilibrium-galaxies.md has the measurements behind them.
+// journal/decisions/equilibrium-galaxies.md has the measurements behind them.
 #pragma once
 
 #include <cstddef>

@@ -151,6 +151,17 @@ double CubeSample::expected_within(const Vector& middle, double reach) const {
   return kFewestToTell * std::max(ratio * ratio, 0.5);  // The limit keeps an unseen clump from making a sample huge.
 }
 
+double CubeSample::reach_holding(const Vector& middle, double particles) const {
+  constexpr size_t kFewestToTell = 4;
+  const auto count = static_cast<size_t>(particles * share);
+  if (count < kFewestToTell || count >= points.size()) return 0;
+  std::vector<double> reaches;
+  for (const Point& point : points) reaches.push_back(reach_from(middle, point.position));
+  const auto last = reaches.begin() + static_cast<ptrdiff_t>(count) - 1;
+  std::ranges::nth_element(reaches, last);
+  return std::min(*last, half_width - reach_from(centre, middle));
+}
+
 SphereSettler::SphereSettler(CubeSample whole, std::vector<Point> rare, double least_radius, Runner run, Draw draw)
     : samples_{std::move(whole)},
       rare_(std::move(rare)),
@@ -203,7 +214,8 @@ Sphere SphereSettler::settle(const Vector& start, double radius) {
   if (points_within(sphere).size() < kFewestInSphere) draw_about({sphere});
   sphere = settle_roughly(sphere);
   for (int draws = 0; draws < kMaxDrawsForASphere && sphere.count < kFewestSampled; ++draws) {
-    if (points_within(sphere).size() < kFewestSampled) draw_about({sphere});
+    const bool is_whole = densest_covering(sphere.centre, sphere.radius).share == 1;
+    if (!is_whole && points_within(sphere).size() < kFewestSampled) draw_about({sphere});
     if (points_within(sphere).size() <= sphere.count) break;
     sphere = settle_roughly(sphere);
   }
@@ -243,7 +255,11 @@ void SphereSettler::draw_about(const std::vector<Sphere>& spheres) {
       const double share = std::min(known.share * kLocalSample / known.expected_within(sphere.centre, half_width), 1.0);
       if (share < 1 && share < kWorthwhileGain * known.share) continue;
       wanted.push_back({sphere.centre, half_width, share});
-      if (share == 1) break;
+      if (share < 1) continue;
+      // A draw costs a round of scans, however little it brings. In a wider cube the sphere can move and grow.
+      const double spare = kLocalSample / static_cast<double>(spheres.size());
+      wanted.back().half_width = std::max(half_width, known.reach_holding(sphere.centre, spare));
+      break;
     }
   }
   if (wanted.empty()) return;

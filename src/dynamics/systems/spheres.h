@@ -1,5 +1,5 @@
 // Finds the place of a system by shrinking spheres (Power et al. 2003). This is the one definition of a centre.
-// journal/bound-mass-and-nuclei.md has the measurements behind the constants.
+// journal/decisions/bound-mass-and-nuclei.md has the measurements behind the constants.
 //
 // The results have the same bits on every machine, if the points come in the same order.
 #pragma once
@@ -44,6 +44,9 @@ struct CubeSample {
   bool covers(const Vector& middle, double reach) const { return reach_from(centre, middle) + reach <= half_width; }
   // How many of the points another cube is expected to hold. Where they are too few to tell, it assumes a cusp.
   double expected_within(const Vector& middle, double reach) const;
+  // The half-width of the widest cube within this one that holds about so many particles, or 0 if that is too few to
+  // tell.
+  double reach_holding(const Vector& middle, double particles) const;
 };
 
 // Recentres spheres until they stand still, in the densest of the samples that it has drawn so far.

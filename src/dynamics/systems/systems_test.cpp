@@ -5,6 +5,7 @@
 #include "dynamics/systems/clumps.h"
 #include "dynamics/systems/cores.h"
 #include "dynamics/systems/orbits.h"
+#include "dynamics/systems/spheres.h"
 #include "dynamics/systems/velocity.h"
 
 namespace driftwell {
@@ -37,6 +38,32 @@ TEST(Well, HasThePotentialOfItsBodiesAndCanBeLimitedToAMass) {
   EXPECT_EQ(std::ranges::count_if(bodies, [&](const Body& body) { return well.holds(body); }), 5000);
   EXPECT_TRUE(
       std::ranges::all_of(bodies, [&](const Body& body) { return !well.holds(body) || well.ball().holds(body); }));
+}
+
+TEST(Spheres, OneThatWidensFromAFewParticlesNeedsFewDraws) {
+  constexpr double kShare = 0.01;
+  std::mt19937_64 random(3);
+  const std::vector<Body> bodies = plummer(random, 200'000, 1, 1);
+  const auto fill = [&](CubeSample& cube) {
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      if (static_cast<double>(i) < cube.share * static_cast<double>(bodies.size()) &&
+          cube.covers(bodies[i].position, 0))
+        cube.points.push_back({bodies[i].position, bodies[i].mass / cube.share, bodies[i].mass, i});
+    }
+  };
+  CubeSample whole{.share = kShare};
+  fill(whole);
+  int draws = 0;
+  const auto draw = [&](std::span<CubeSample> cubes) {
+    ++draws;
+    std::ranges::for_each(cubes, fill);
+  };
+  SphereSettler settler(
+      whole, {}, 1e-3, [](size_t, const auto& work) { work(); }, draw);
+  const Sphere nucleus = settler.find_nucleus({{0.1, 0, 0}, 0.05}, INFINITY);
+  EXPECT_LT(distance(nucleus.centre, {}), 0.05);
+  EXPECT_TRUE(nucleus.holds_a_peak());
+  EXPECT_LE(draws, 3);
 }
 
 TEST(Clumps, ASatelliteStandsOutOfItsHostAndAnyOtherPlaceDoesNot) {

@@ -3,7 +3,7 @@
 // The mean of a nucleus alone is noisy. That of the whole is wrong once a tide has moved the halo, or where the outer
 // particles are a host's. So a sphere about the nucleus grows for as long as its mean agrees, within the noise, with
 // those of all smaller ones (Lepski's method). The result is averaged over a range of tolerances, which makes it
-// continuous in the sums. journal/tracked-systems.md has the measurements.
+// continuous in the sums. journal/decisions/tracked-systems.md has the measurements.
 #pragma once
 
 #include "dynamics/systems/bodies.h"

@@ -78,8 +78,9 @@ class BitWriter {
     name_ = name.first;
   }
 
+  size_t size() const { return (cursor_.bit + 7) / 8; }
   Bytes take() {
-    bytes_.resize((cursor_.bit + 7) / 8);
+    bytes_.resize(size());
     return std::move(bytes_);
   }
 

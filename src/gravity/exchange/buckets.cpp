@@ -19,6 +19,12 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const Range
 void Buckets::note_masses() {
   if (!rules_.shares_direct_sums) return;
   for (const OwnedRange& range : domain_.ranges()) lost_masses_.add(range.particles->mass);
+  list_masses_beyond_the_table();
+}
+
+void Buckets::list_masses_beyond_the_table() {
+  if (rules_.shares_direct_sums && !lost_masses_.is_complete())
+    lost_masses_.list_by_slot(domain_, workspace_.lost_masses[workspace_.current]);
 }
 
 void Buckets::lay_out(std::span<const RangeForecast> forecasts) {
@@ -48,6 +54,7 @@ void Buckets::admit(std::span<const Latecomers> latecomers, std::span<const Rang
   admission.merge_into(sorted_, rules_);
   for (const Latecomers& some : latecomers)
     lost_masses_.add(std::span(domain_.ranges()[some.i].particles->mass).subspan(some.place, some.count));
+  list_masses_beyond_the_table();
   const std::vector<Bucket> early = std::exchange(buckets_, {});
   lay_out(forecasts);
 
@@ -174,16 +181,28 @@ void Buckets::load_staged(const Bucket& bucket, BucketParticles& particles) cons
 }
 
 void Buckets::load_originals(const Bucket& bucket, BucketParticles& particles) const {
+  const std::span<const uint32_t> own = slots(bucket);
+  int64_t *x = particles.position[0].data(), *y = particles.position[1].data(), *z = particles.position[2].data();
+  float* mass = particles.mass.data();
   size_t i = 0;
-  const auto load = [&](const GridVector& position, double mass, uint8_t type) {
-    for (int axis = 0; axis < 3; ++axis) particles.position[axis][i] = position[axis];
-    particles.mass[i++] = rules_.mass_of(mass, type);
-  };
-  for (const uint32_t slot : slots(bucket)) {
-    const Domain::Place place = domain_.locate(slot);
-    load(place.position(), place.particles.mass[place.index], place.particles.type[place.index]);
+  while (i < own.size()) {
+    // Nearly all lie in one range. Their loop is short, so that many of its cache misses overlap.
+    const Domain::Place place = domain_.locate(own[i]);
+    const Particles& from = place.particles;
+    const size_t first = domain_.first_slot(place.range), size = from.size();
+    const int64_t *xs = from.position[0].data(), *ys = from.position[1].data(), *zs = from.position[2].data();
+    for (; i < own.size() && own[i] - first < size; ++i) {
+      const size_t index = own[i] - first;
+      x[i] = xs[index];
+      y[i] = ys[index];
+      z[i] = zs[index];
+      mass[i] = rules_.mass_of(from.mass[index], from.type[index]);
+    }
   }
-  for (const Particle& ghost : bucket.ghosts) load(ghost.position, ghost.mass, ghost.type);
+  for (const Particle& ghost : bucket.ghosts) {
+    for (int axis = 0; axis < 3; ++axis) particles.position[axis][i] = ghost.position[axis];
+    mass[i++] = rules_.mass_of(ghost.mass, ghost.type);
+  }
 }
 
 void Buckets::build_one(Bucket& bucket) const {
@@ -203,8 +222,8 @@ void Buckets::build_one(Bucket& bucket) const {
   particles.id = [&](size_t i) { return particle(i).id; };
   for (size_t i = 0; rules_.mixed && i < count; ++i) particles.softening[i] = rules_.class_of_type[particle(i).type];
   // The size of the whole run is not known yet. If that allows a direct sum, so does the size of every part.
-  const bool is_in_table = lost_masses_.is_complete() && bucket.ghosts.empty();
-  const bool may_be_summed = (rules_.shares_direct_sums && !is_in_table) || rules_.allows_direct_sum_of(domain_.size());
+  const bool may_be_summed =
+      (rules_.shares_direct_sums && !bucket.ghosts.empty()) || rules_.allows_direct_sum_of(domain_.size());
   particles.lost_mass.resize(rules_.sums_whole_masses && may_be_summed ? count : 0);
   for (size_t i = 0; i < particles.lost_mass.size(); ++i) {
     const Particle whole = particle(i);

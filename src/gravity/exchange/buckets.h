@@ -50,6 +50,7 @@ class Buckets {
 
  private:
   void note_masses();
+  void list_masses_beyond_the_table();
   void lay_out(std::span<const RangeForecast> forecasts);
   BorderMessage border_message(ServerId neighbour) const;
   void join_shared_buckets();

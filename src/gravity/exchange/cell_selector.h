@@ -65,6 +65,12 @@ class CellSelector {
   Openers openers(const Cell& cell, Openers parents);
   // The same for both children of a cell, in less time than one after the other. Those of the first come last.
   std::array<Openers, 2> openers_of_children(const Cell& cell, Openers parents);
+  // Openers in a form that outlasts the descent, and suits any selector with as many targets.
+  std::span<const LiveBlock> blocks_of(Openers openers) const {
+    return {stack_.data() + openers.begin, openers.end - openers.begin};
+  }
+  // Begins a descent from such blocks of another selector. Ends the life of all Openers but `everyone`.
+  Openers resume(std::span<const LiveBlock> blocks);
   // Sets the flags of these targets.
   void mark(Openers openers, std::vector<bool>& flags) const;
 

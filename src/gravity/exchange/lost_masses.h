@@ -1,5 +1,6 @@
-// What a server's masses lose when they are rounded to floats, which direct sums add again. Most runs have only a few
-// masses, so a table spares the tree from fetching each particle's mass a second time in every pass.
+// What a server's masses lose when they are rounded to floats, which direct sums add again. Few passes need that, but
+// one that does may be asked after its particles have moved on. Most runs have only a few masses, which a table holds.
+// Other runs keep a float for each slot. Either spares the tree from fetching each particle's mass a second time.
 #pragma once
 
 #include <deque>
@@ -7,6 +8,8 @@
 #include <vector>
 
 #include "gravity/rules.h"
+#include "gravity/tree/arena.h"
+#include "gravity/tree/domain.h"
 
 namespace driftwell::fmm {
 
@@ -14,12 +17,14 @@ class LostMasses {
  public:
   explicit LostMasses(const Rules& rules) : rules_(rules) {}
 
-  // Entries are only added, so the table stays right for the masses that it had while it was complete.
+  // Adds to the table.
   void add(std::span<const double> masses);
   // False once there are too many masses, or two that round to the same float.
   bool is_complete() const { return is_complete_; }
+  // Must follow `add` if the table is not complete. `memory` must last as long as the tree.
+  void list_by_slot(const Domain& domain, Buffer& memory);
 
-  // Sets Cell::lost_mass in those leaves below this cell that lack it. Their masses must be in the table.
+  // Sets Cell::lost_mass in those leaves below this cell that lack it. Their masses must have been added.
   void restore(const Cell& cell);
 
  private:
@@ -32,6 +37,7 @@ class LostMasses {
   const Rules& rules_;
   std::vector<Entry> entries_;
   bool is_complete_ = true;
+  std::span<float> by_slot_;
   std::deque<Lanes<float>> restored_;
 };
 

@@ -3,7 +3,7 @@
 namespace driftwell::fmm {
 namespace {
 
-// See journal/top-of-the-tree.md for these.
+// See journal/decisions/top-of-the-tree.md for these.
 constexpr uint64_t kSummariesPerServer = 32;
 constexpr float kRadiiOfOpeners = 4;  // A cell is opened by lanes of servers up to about this far away.
 constexpr size_t kMaxOpeners = 4;

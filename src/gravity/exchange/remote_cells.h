@@ -9,6 +9,10 @@
 // by the top of its last pass and names no cells, and the peer answers from the nodes that it has published. So most
 // bytes travel while both wait for the slowest server. The true top then shows what is still to be asked for.
 //
+// Until the packets above the buckets have their cells, hardly any bucket can begin, and those cells are few. So a long
+// reply begins with an *outline*: a short message that has them, and promises some of its stubs. The *details* of those
+// follow unasked, as if the stubs were asked for, and travel during the walk (journal/decisions/the-last-server.md).
+//
 // Several owners of a shared bucket may send it. A cell keeps the first contents that come, so the tree only grows, and
 // at the end it has all that the walk has used. The sample for an audit (audit.h) is cut from that tree.
 //
@@ -18,6 +22,7 @@
 
 #include <tbb/concurrent_vector.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -55,10 +60,11 @@ class RemoteCells {
 
   // Answers requests, and fills in the cells that replies bring. Until `foresee`, requests must be early ones.
   void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
+  // Writes the details that outlines have promised, until it has written this many bytes.
+  void send_details(size_t bytes, std::vector<CellMessage>& out);
+  bool owes_details() const { return !owed_.empty(); }
   void send_requests(std::vector<CellMessage>& out);
-  Bytes answer_outside_walk(uint64_t outside_walk, ByteView request) {
-    return answer(outside_walks_[outside_walk], request);
-  }
+  Bytes answer_outside_walk(uint64_t outside_walk, ByteView request);
   const Misfits& misfits() const { return misfits_; }
 
  private:
@@ -66,6 +72,7 @@ class RemoteCells {
     std::vector<const Cell*> cells;
     std::vector<Target> targets;
     int levels = 1;
+    std::vector<std::vector<LiveBlock>> openers;  // Of each cell, if an outline has found them already.
   };
   struct Peer {
     Request next;
@@ -74,12 +81,14 @@ class RemoteCells {
     std::vector<std::pair<Prefix, Cell>> unplaced;  // What that has brought, until the top is known.
 
     std::vector<const Cell*> lent;  // The stubs sent to it, by handle.
+    Request promised;               // By the last outline sent to it, until the details follow.
   };
 
   Bytes encode(const Request& request) const;
   const Cell& read_kept_cell(const Peer& peer, BitReader& reader) const;
-  std::vector<const Cell*> choose_published(CellSelector& cell_selector, BitWriter& heading) const;
-  Bytes answer(Peer& peer, ByteView request) const;
+  std::vector<const Cell*> choose_published(std::span<const Target> targets, BitWriter& heading) const;
+  Request decode(const Peer& peer, ByteView request, BitWriter& heading) const;
+  Bytes answer(Peer& peer, const Request& request, BitWriter heading, bool may_outline) const;
 
   void attach(const Cell& stub, const Cell& whole);
   void fill_in(ServerId from, Peer& peer, ByteView reply);
@@ -90,6 +99,7 @@ class RemoteCells {
   std::shared_ptr<const TopTree> top_;  // Null until `foresee`.
   Workspace& workspace_;
   std::map<ServerId, Peer> peers_;
+  std::deque<ServerId> owed_;  // Those with promised details.
   std::map<uint64_t, Peer> outside_walks_;
   std::unordered_set<const Cell*> asked_;
   tbb::concurrent_vector<Prefix> names_;

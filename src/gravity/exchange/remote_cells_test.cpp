@@ -63,7 +63,9 @@ TEST(RemoteCells, ASecondCopyOfASharedBucketTakesNoCellAway) {
     ASSERT_EQ(requests[0].to, from);
     Messages replies, unused;
     holders.at(from).receive(std::vector<RemoteCells::Received>{{1, requests[0].bytes}}, replies);
-    asker.receive(std::vector<RemoteCells::Received>{{from, replies.at(0).bytes}}, unused);
+    holders.at(from).send_details(SIZE_MAX, replies);
+    ASSERT_FALSE(replies.empty());
+    for (const auto& reply : replies) asker.receive(std::vector<RemoteCells::Received>{{from, reply.bytes}}, unused);
   };
   Messages early, named, follow_up;
   asker.ask_early(domain, own, early);

@@ -69,12 +69,6 @@ CoarseSorter::CoarseSorter(const Domain& domain) {
   divide({}, sample);
   uint32_t next_bin = 0;
   make_table(0, hilbert::kRootState, next_bin);
-
-  landmark_ = position_of(sample[sample.size() / 2].name.first);
-  for (uint32_t table = 0; (table & kIsBin) == 0;) {
-    path_.push_back(table);
-    table = tables_[table + entry_of(landmark_[0], landmark_[1], landmark_[2], static_cast<int>(path_.size()) - 1)];
-  }
 }
 
 void CoarseSorter::divide(const Prefix& node, std::span<const Bin> sample) {
@@ -114,17 +108,21 @@ inline void CoarseSorter::sift_block(const Particles& particles, size_t begin, s
   const int64_t *x = &particles.position[0][begin], *y = &particles.position[1][begin],
                 *z = &particles.position[2][begin];
   const size_t count = bins.size();
+  // The first particle goes through the tables that all of them share.
   uint64_t differing = 0;
-  for (size_t i = 0; i < count; ++i) differing |= (x[i] ^ landmark_[0]) | (y[i] ^ landmark_[1]) | (z[i] ^ landmark_[2]);
-  int depth = std::min<int>(std::countl_zero(differing) / kTableLevels, path_.size() - 1);
+  for (size_t i = 0; i < count; ++i) differing |= (x[i] ^ x[0]) | (y[i] ^ y[0]) | (z[i] ^ z[0]);
+  int depth = 0;
+  uint32_t shared = 0;
+  for (; depth < std::countl_zero(differing) / kTableLevels && (shared & kIsBin) == 0; ++depth)
+    shared = tables_[shared + entry_of(x[0], y[0], z[0], depth)];
 
   for (const auto& column : particles.position) prefetch(column, begin + count, kBlock);
 
   // No branches: how deep a particle goes is unpredictable. One that has its bin looks at entry 0 and ignores it.
   std::array<uint32_t, kBlock> found, looked_up;
-  std::fill_n(found.begin(), count, path_[depth]);
+  std::fill_n(found.begin(), count, shared);
   const uint32_t* tables = tables_.data();
-  for (uint32_t all = 0; (all & kIsBin) == 0; ++depth) {
+  for (uint32_t all = shared; (all & kIsBin) == 0; ++depth) {
     for (size_t i = 0; i < count; ++i)
       looked_up[i] = (found[i] + entry_of(x[i], y[i], z[i], depth)) & ((found[i] >> 31) - 1);
     for (size_t i = 0; i < count; ++i) looked_up[i] = tables[looked_up[i]];

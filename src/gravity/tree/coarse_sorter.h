@@ -31,8 +31,6 @@ class CoarseSorter {
 
   std::vector<Bin> bins_;
   std::vector<uint32_t> tables_;  // An entry is a bin with its top bit set, or the start of a finer table.
-  GridVector landmark_{};         // A particle's position,
-  std::vector<uint32_t> path_;    // and the tables that lead to it, so that a block of its neighbours can skip them.
 };
 
 }  // namespace driftwell::fmm

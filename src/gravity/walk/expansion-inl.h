@@ -17,10 +17,21 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 
 using Terms = std::array<Floats, kTerms>;
 
+// An expansion by itself, or one lane of a packet's.
+struct ExpansionView {
+  HWY_INLINE ExpansionView(const Expansion& whole) : terms(whole.terms.data()), stride(1), scale(whole.scale) {}
+  HWY_INLINE ExpansionView(const DeferredList& packet, int lane, float scale)
+      : terms(reinterpret_cast<const float*>(&packet.terms) + lane), stride(kLanes), scale(scale) {}
+
+  const float* terms;
+  int stride;
+  float scale;
+};
+
 // The same series about other points, one axis at a time by Horner's rule. Terms that go unused cost nothing.
-HWY_INLINE Terms shifted(const Expansion& expansion, const Floats3& offset) {
+HWY_INLINE Terms shifted(const ExpansionView expansion, const Floats3& offset) {
   Terms terms;
-  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = all(expansion.terms[k]);
+  DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = all(expansion.terms[k * expansion.stride]);
   DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
     const Floats step = offset[axis] * all(1 / expansion.scale);
     const Floats steps[] = {step, step * all(1.F / 2), step * all(1.F / 3), step * all(1.F / 4)};
@@ -96,7 +107,7 @@ struct Products {
 // Sums over sources of a weight times the derivatives of 1/r of the third or fourth degree, at unit directions.
 // Laplace's equation gives those with two or more indices z from the others, so this takes fewer products than
 // `Products` does.
-template <int kDegree>
+template <int kDegree, bool kIsFused>
 struct Harmonics {
   static constexpr int kParts = kDegree == 4 && kWidth < kLanes ? 2 : 1;  // Each has a loop, and fits in the registers.
 
@@ -106,25 +117,28 @@ struct Harmonics {
   HWY_INLINE Harmonics() { sums.fill(all(0)); }
 
   HWY_INLINE void add(Floats weight, const Floats3& u, int part) {
-    const Floats xx = u[0] * u[0], yy = u[1] * u[1], xy = u[0] * u[1], z = weight * u[2];
+    const Floats xy = u[0] * u[1], z = weight * u[2];
+    const auto less = [&](int axis, float amount) DW_STAGE {  // From the square of that component.
+      return kIsFused ? fma(u[axis], u[axis], -amount) : u[axis] * u[axis] - all(amount);
+    };
     const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); };
     if constexpr (kDegree == 3) {
-      const Floats x = weight * u[0], y = weight * u[1], xx1 = xx - all(1.F / 5), yy1 = yy - all(1.F / 5);
-      add_term(0, x, xx - all(3.F / 5));
+      const Floats x = weight * u[0], y = weight * u[1], xx1 = less(0, 1.F / 5), yy1 = less(1, 1.F / 5);
+      add_term(0, x, less(0, 3.F / 5));
       add_term(1, y, xx1);
       add_term(2, x, yy1);
-      add_term(3, y, yy - all(3.F / 5));
+      add_term(3, y, less(1, 3.F / 5));
       add_term(4, z, xx1);
       add_term(5, z, xy);
       add_term(6, z, yy1);
     } else {
-      const Floats xx1 = xx - all(1.F / 7), yy1 = yy - all(1.F / 7), xx3 = xx - all(3.F / 7), yy3 = yy - all(3.F / 7);
+      const Floats xx1 = less(0, 1.F / 7), yy1 = less(1, 1.F / 7), xx3 = less(0, 3.F / 7), yy3 = less(1, 3.F / 7);
       if (part == 0) {
-        add_term(0, weight * xx1, xx - all(5.F / 7));
+        add_term(0, weight * xx1, less(0, 5.F / 7));
         add_term(1, weight * xy, xx3);
         add_term(2, weight * xx1, yy1);
         add_term(3, weight * xy, yy3);
-        add_term(4, weight * yy1, yy - all(5.F / 7));
+        add_term(4, weight * yy1, less(1, 5.F / 7));
       }
       if (part < kParts - 1) return;
       add_term(5, z * u[0], xx3);
@@ -164,9 +178,14 @@ struct Receivers {
 
 // M2L outside the softening. Monopoles reach all terms, and quadrupoles those up to the second degree. Sources come in
 // batches, each passed over a few times, since the sums do not all fit in registers at once.
-// The lean form has a quarter fewer multiplications, and a narrower range: see Rules::has_lean_multipoles.
-template <bool kIsLean>
+// The lean form has a quarter fewer multiplications, and a narrower range: see Rules::has_lean_multipoles. The fused
+// one, of physics version 12, is the same with a tenth fewer operations, and so rounds otherwise.
+enum class Form { general, lean, fused };
+
+template <Form kForm>
 class NewtonianM2L {
+  static constexpr bool kIsLean = kForm != Form::general, kIsFused = kForm == Form::fused;
+
  public:
   HWY_INLINE NewtonianM2L(const Rules& rules, const Receivers& receivers, const Sources& sources)
       : rules_(rules), receivers_(receivers), sources_(sources) {
@@ -207,7 +226,7 @@ class NewtonianM2L {
   static constexpr int kLowTerms = first_term(3);
 
   template <int kDegree>
-  using HighDegree = std::conditional_t<kIsLean, Harmonics<kDegree>, Products<kDegree>>;
+  using HighDegree = std::conditional_t<kIsLean, Harmonics<kDegree, kIsFused>, Products<kDegree>>;
 
   struct Ray {
     Floats3 direction;
@@ -300,6 +319,11 @@ class NewtonianM2L {
         DW_UNROLL for (int b = a; b < 3; ++b) {
           const int k = term_of(raised(raised({}, a, 1), b, 1));
           const float q = cell.quadrupole[k - first_term(2)];
+          if constexpr (kIsFused) {
+            const Floats sum = fma(a == b ? plain : plain + plain, q, sums[k]);
+            sums[k] = fma(t[a], u[b], a == b ? sum : fma(t[b], u[a], sum));
+            continue;
+          }
           sums[k] +=
               a == b ? fma(t[a], u[a], plain * all(q)) : fma(t[a], u[b], fma(t[b], u[a], (plain + plain) * all(q)));
         }

@@ -1,6 +1,6 @@
 // Software pipelines. The work on one source is a long chain of operations, each of which takes some cycles, and a CPU
 // looks too little ahead to overlap enough such chains. So these loops cut the chain into stages, and run the first
-// stage of a later source beside the last stage of an earlier one. See journal/pipelines.md.
+// stage of a later source beside the last stage of an earlier one. See journal/decisions/pipelines.md.
 #if defined(DRIFTWELL_GRAVITY_PIPELINE_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DRIFTWELL_GRAVITY_PIPELINE_INL_H
 #undef DRIFTWELL_GRAVITY_PIPELINE_INL_H
@@ -26,10 +26,10 @@ HWY_INLINE void compute_now([[maybe_unused]] Values&... values) {
 #endif
 }
 
-// Calls each stage with each particle of a leaf. A stage must end with `compute_now` of its results.
-template <class... Stages>
+// Calls each stage with each particle of a leaf, `kLag` particles behind the stage before. A stage must end with
+// `compute_now` of its results.
+template <int kLag = 2, class... Stages>
 HWY_INLINE void for_particles_in_stages(const Stages&... stages) {
-  constexpr int kLag = 2;
 #if HWY_TARGET <= HWY_AVX2
   DW_UNROLL
 #endif

@@ -104,6 +104,26 @@ struct DeferredList {
   std::vector<int32_t> lanes;
 };
 
+// The sources that a packet passes to its leaves, as columns that can be tested a vector at a time. See LeafPacket.
+struct NeighbourColumns {
+  static constexpr size_t kSelected = 6;
+
+  std::array<std::vector<float>, 3> place;
+  std::vector<float> reach;  // The distance from which the angle is small enough.
+  std::vector<float> error_size, mass, load;
+  std::vector<int32_t> tag, lanes;
+  std::array<std::vector<int32_t>, kSelected>
+      selected;  // For one leaf: the place, the squared distance needed, the load and the tag.
+  std::vector<int32_t> odd;
+  std::array<std::vector<int32_t>, 5> lists;  // Of places in the queue, for one leaf after another.
+
+  void resize(size_t size) {
+    for (auto* column : {&place[0], &place[1], &place[2], &reach, &error_size, &mass, &load}) column->resize(size);
+    for (auto* column : {&tag, &lanes, &odd}) column->resize(size);
+    for (auto& column : selected) column.resize(size);
+  }
+};
+
 // So many leaves of a packet go through each stage of their walk together. One alone would keep waiting for the results
 // of its last stage, since its lists are short.
 constexpr int kLeavesAbreast = 4;
@@ -112,6 +132,7 @@ constexpr int kLeavesAbreast = 4;
 struct WalkMemory {
   SourceColumns sources;
   std::array<SourceColumns, kLeavesAbreast> sources_of_leaves;
+  NeighbourColumns neighbours;
   std::deque<DeferredList> deferred_lists;  // By depth.
 };
 

@@ -81,7 +81,7 @@ inline double least_stiffness(const Cell& leaf, const LeafForces& forces) {
 }
 
 // The field vanishes at the centre of every galaxy, but grows in all directions from there. So only a few particles
-// have a weak one, and their errors are no larger than their neighbours'. See journal/weak-fields-in-large-runs.md.
+// have a weak one, and err no more than their neighbours. See journal/decisions/weak-fields-in-large-runs.md.
 HWY_NOINLINE inline bool is_in_a_nucleus(const Rules& rules, const Cell& leaf, const LeafForces& forces, float pulls,
                                          float inner_pulls) {
   if (leaf.count < kFewestToShowANucleus || inner_pulls < kLeastInnerShareInANucleus * pulls) return false;

@@ -672,7 +672,14 @@ void HttpConnection::next_piece(ErrorCode error) {
   if (error && error != http::error::need_buffer) return close();
   if (exchange.serializer.is_done()) return finish({});
   if (!exchange.unsent.empty()) return send_piece();
-  after_debt(&HttpConnection::ask_source, false);
+  after_debt(&HttpConnection::await_next_piece, false);
+}
+
+void HttpConnection::await_next_piece() {
+  if (exchange_->source_bytes < kBytesOfAShortAnswer) return ask_source();
+  services_.meter.give_way_to_late_step([weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->proceed([&] { self->ask_source(); });
+  });
 }
 
 void HttpConnection::ask_source() { exchange_->response.source(from_any_thread(&HttpConnection::take_piece)); }

@@ -108,6 +108,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void send(HttpResponse response);
   void prepare(HttpResponse response);
   void next_piece(ErrorCode error);
+  void await_next_piece();
   void ask_source();
   void take_piece(BodyPiece piece);
   void send_piece();

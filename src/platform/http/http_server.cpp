@@ -37,7 +37,7 @@ class HttpServer::Impl {
                   .routes = std::move(routes),
                   .limits = std::make_shared<CallerLimits>(config.limits),
                   .inbox = std::make_shared<HttpInbox>(context_),
-                  .meter = {context_, config.metered_cores, config.run_is_computing}} {
+                  .meter = {context_, config.metered_cores, config.run_is_computing, config.step_is_late}} {
     for (const HttpListener& listener : services_.config.listeners) {
       accept(ports_.emplace_back(Port{listener, listen_on(context_, listener.address), asio::steady_timer(context_)}));
     }

@@ -60,6 +60,8 @@ struct HttpServerConfig {
   HttpLimits limits;
   // Whether CPU time would now be taken from the run. It is called on any thread. If it is unset, all time is free.
   std::function<bool()> run_is_computing;
+  // Whether the pool probably waits for the step that this server now computes. Long answers are then sent slowly.
+  std::function<bool()> step_is_late;
   // How many CPU seconds a second the clients that are over their share may take from the run (meter.h).
   double metered_cores = 0;
   // The patterns of the routes that show the pool's state. An operator's token has a second account for these, so that

@@ -12,6 +12,7 @@
 
 #include "platform/http/http_client.h"
 #include "platform/http/http_server.h"
+#include "platform/http/params.h"
 
 namespace driftwell {
 namespace {
@@ -28,8 +29,9 @@ HttpResponse echo(const HttpRequest& request) {
 }
 
 HttpResponse stream(const HttpRequest& request) {
-  return {.stream = [fail = request.parameters.contains("fail")](const BodySink& sink) {
-    sink(Bytes(1 << 20, 'x'));
+  const size_t bytes = request.parameters.contains("bytes") ? std::stoull(request.parameters.at("bytes")) : 1 << 20;
+  return {.stream = [bytes, fail = request.parameters.contains("fail")](const BodySink& sink) {
+    sink(Bytes(bytes, 'x'));
     if (fail) throw Error("a holder has gone");
   }};
 }
@@ -167,6 +169,8 @@ class Http : public testing::Test {
 
   std::atomic<bool> revoked_ = false;
   std::atomic<bool> is_computing_ = false;
+  std::atomic<size_t> looks_at_late_step_ = 0;
+  std::atomic<bool> is_late_ = false;
   std::atomic<size_t> waiting_ = 0;
   std::atomic<size_t> computed_ = 0;
   boost::asio::io_context context_;
@@ -179,6 +183,7 @@ class Http : public testing::Test {
                                  .bytes_of_caller = 2 * kLargeBytes,
                                  .bytes_of_researchers = 4 * kLargeBytes},
                       .run_is_computing = [this] { return is_computing_.load(); },
+                      .step_is_late = [this] { return is_late_ && ++looks_at_late_step_ > 0; },
                       .is_search = [](const HttpRequest& request) { return request.parameters.contains("search"); }},
                      routes()};
 };
@@ -327,6 +332,19 @@ TEST_F(Http, SendsWhatASourceGivesOnlyIfItIsWhole) {
   EXPECT_THROW(client().get("/v1/source?fail"), ConnectionError);
   EXPECT_THROW(client().get(fmt::format("/v1/source?length={}", whole.size() + 1)), ConnectionError);
   EXPECT_THROW(client().get(fmt::format("/v1/source?length={}", whole.size() - 1)), ConnectionError);
+}
+
+TEST_F(Http, OnlyALongAnswerGivesWayToALateStepAndItStillEnds) {
+  using namespace http_params;
+  const auto fetch = [&](size_t bytes) { return client().get(fmt::format("/v1/stream?bytes={}", bytes)).body.size(); };
+  is_late_ = true;
+  EXPECT_EQ(fetch(kBytesOfAShortAnswer - 1), kBytesOfAShortAnswer - 1);
+  EXPECT_EQ(looks_at_late_step_, 0);
+
+  constexpr size_t kSlowPieces = 50, kLongBytes = kBytesOfAShortAnswer + (kSlowPieces + 2) * kPipeBytes;
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(fetch(kLongBytes), kLongBytes);
+  EXPECT_GE(std::chrono::steady_clock::now() - began, kSlowPieces * kMeterTickEvery);
 }
 
 TEST_F(Http, AnswersHeadWithoutABody) {

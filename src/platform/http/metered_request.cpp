@@ -14,6 +14,21 @@ void RunningMeter::enqueue(const std::string& account, ClientMeter::Waiter waite
   tick_later();
 }
 
+void RunningMeter::give_way_to_late_step(std::function<void()> start) {
+  if (!step_is_late()) return start();
+  giving_way_.push_back(std::move(start));
+  tick_later();
+}
+
+void RunningMeter::start_those_that_gave_way() {
+  for (size_t count = step_is_late() ? std::min<size_t>(giving_way_.size(), 1) : giving_way_.size(); count > 0;
+       --count) {
+    const std::function<void()> start = std::move(giving_way_.front());
+    giving_way_.pop_front();
+    start();
+  }
+}
+
 void RunningMeter::end_turn(const std::string& account) { meter_.end_turn(account, SteadyClock::now()); }
 
 void RunningMeter::charge(const std::string& account, double cpu_seconds, Expense expense) {
@@ -42,11 +57,13 @@ ClientMeter::Time RunningMeter::look_at_run() {
 }
 
 void RunningMeter::tick_later() {
-  if (stopped_ || !meter_.needs_ticks() || std::exchange(tick_due_, true)) return;
+  if (stopped_ || (!meter_.needs_ticks() && giving_way_.empty()) || std::exchange(tick_due_, true)) return;
   timer_.expires_after(http_params::kMeterTickEvery);
   timer_.async_wait([this](const boost::system::error_code& cancelled) {
     tick_due_ = false;
-    if (!cancelled) tick();
+    if (cancelled) return;
+    if (!giving_way_.empty()) start_those_that_gave_way();
+    tick();
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
+#include <deque>
 
 #include "platform/http/caller_limits.h"
 #include "platform/http/http_threads.h"
@@ -25,11 +26,17 @@ class CpuStopwatch {
 // Drives a ClientMeter with the real clock. Used on the server's thread, except for `run_is_computing`.
 class RunningMeter {
  public:
-  RunningMeter(boost::asio::io_context& context, double cores, std::function<bool()> run_is_computing)
-      : meter_(cores), run_is_computing_(std::move(run_is_computing)), timer_(context) {}
+  RunningMeter(boost::asio::io_context& context, double cores, std::function<bool()> run_is_computing,
+               std::function<bool()> step_is_late)
+      : meter_(cores),
+        run_is_computing_(std::move(run_is_computing)),
+        step_is_late_(std::move(step_is_late)),
+        timer_(context) {}
 
   bool run_is_computing() const { return run_is_computing_ && run_is_computing_(); }
   void enqueue(const std::string& account, ClientMeter::Waiter waiter);
+  // Calls `start` at once, unless the step is late. While it is, one such waiter starts in each tick.
+  void give_way_to_late_step(std::function<void()> start);
   void end_turn(const std::string& account);
   void charge(const std::string& account, double cpu_seconds, Expense expense = Expense::ordinary);
   size_t waiting(const std::string& account) const { return meter_.waiting(account); }
@@ -45,10 +52,14 @@ class RunningMeter {
  private:
   // Returns the time.
   ClientMeter::Time look_at_run();
+  bool step_is_late() const { return step_is_late_ && step_is_late_(); }
+  void start_those_that_gave_way();
   void tick_later();
 
   ClientMeter meter_;
   const std::function<bool()> run_is_computing_;
+  const std::function<bool()> step_is_late_;
+  std::deque<std::function<void()>> giving_way_;
   boost::asio::steady_timer timer_;
   std::optional<CpuStopwatch> since_tick_;
   uint64_t bytes_sent_ = 0;  // In that time.

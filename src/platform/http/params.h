@@ -57,7 +57,7 @@ constexpr uint64_t kSmallBodyBytes = 64 << 10;
 // An answer waits this long for its caller to read the earlier ones. A client nearby needs far less.
 constexpr auto kMaxWaitForReader = std::chrono::milliseconds(500);
 
-// ---- The meter. journal/metering-requests.md has the figures. ----
+// ---- The meter. journal/decisions/metering-requests.md has the figures. ----
 
 // An account can save up this much CPU time, which pays for three of the largest pictures.
 constexpr double kBurstSeconds = 1;
@@ -70,6 +70,9 @@ constexpr size_t kMaxWaitingConnections = 384;
 // The gaps between the steps of a run that advances are shorter than this.
 constexpr auto kRunIsIdleAfter = std::chrono::seconds(2);
 constexpr auto kMeterTickEvery = std::chrono::milliseconds(20);
+// Past this size, which holds a cutout of 100,000 particles, an answer gives way to a late step. Sending 100 MB at full
+// speed takes half of a core for two seconds (journal/decisions/downloads-and-late-steps.md).
+constexpr uint64_t kBytesOfAShortAnswer = 8 << 20;
 // Even a server that gives queries no share of its CPU must answer about its status.
 constexpr double kMinCores = 0.02;
 // The work of the kernel, of TLS and of Asio cannot be timed for one connection, so it is charged at these prices.

@@ -8,13 +8,14 @@ namespace driftwell {
 
 using namespace stripes;
 
-Bundle::Bundle(Owner& owner, const Clock& clock, Link& link, StripeRule rule)
+Bundle::Bundle(Owner& owner, const Clock& clock, Link& link, StripeRule rule, StripeWindow& shared)
     : owner_(owner),
       clock_(clock),
       link_(link),
       rule_(rule),
       ticket_(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()),
-      striper_(link),
+      striper_(link, shared),
+      shared_(shared),
       dials_(kMaxOfALink, kDialsOfALinkPerSecond) {}
 
 void Bundle::close() {
@@ -24,6 +25,7 @@ void Bundle::close() {
 // ---- Packets ----
 
 void Bundle::gather(Link& from, EnvelopeReader& reader, ByteView bytes) {
+  received_bytes_ += bytes.size();
   gatherer_.feed(reader, bytes, [&](Lane lane, Packet packet) { owner_.on_packet(link_, lane, std::move(packet)); });
   link_.owes_beat |= gatherer_.take_question();
   if (&from == &link_ && gatherer_.last_report()) striper_.take_receipt(gatherer_.last_report()->receipt);
@@ -57,7 +59,7 @@ void Bundle::on_writable(Link&) { owner_.on_stripes_changed(link_); }
 
 size_t Bundle::demand() const {
   const size_t theirs = gatherer_.last_report() ? gatherer_.last_report()->need : 0;
-  return std::min(std::max(need_, theirs), kMaxOfALink);
+  return std::min({std::max(need_, theirs), allowance_.stripes(), kMaxOfALink});
 }
 
 // Stripes need a report each way, since only then do both ends number their pieces.
@@ -79,6 +81,7 @@ void Bundle::tend(Instant awake_since) {
   if (const size_t burst = bursts_.typical(now); std::exchange(burst_bytes_, burst) != burst) {
     need_ = std::min(rule_(link_.path(), burst), kMaxOfALink);
   }
+  judge_path();
 
   for (auto next = stripes_.begin(); next != stripes_.end();) {
     Stripe& stripe = (next++)->second;
@@ -94,6 +97,19 @@ void Bundle::tend(Instant awake_since) {
   const Report last = reported_.value_or(Report{});
   owes_report_ |= last.need != need_ || last.grant != grant_ || unreported_bytes_ >= kReceiptBytes ||
                   now - unreported_since_.value_or(now) >= kReceiptDelay;
+}
+
+void Bundle::judge_path() {
+  const uint64_t delivered = striper_.window().acknowledged();
+  const uint64_t lost = striper_.delivery().retransmissions;
+  allowance_.observe(delivered + received_bytes_, striper_.setbacks());
+  // A path that is bad or dead says nothing about the others.
+  if (demand() > 0 && clock_.now() - striper_.last_acknowledgement() < kOverflowLasts) {
+    shared_.note_delivered(delivered - delivered_bytes_, clock_.now());
+    shared_.note_lost(static_cast<uint32_t>(lost - lost_packets_), clock_.now());
+  }
+  delivered_bytes_ = delivered;
+  lost_packets_ = lost;
 }
 
 // Closing a stripe costs whoever is sending on it a round trip, so a spared one is closed in a pause.
@@ -153,7 +169,7 @@ void Bundle::on_broken(Link& stripe, Link::Fault, const std::string& why) {
 }
 
 void Bundle::drop(Link& stripe) {
-  if (stripe.identity) striper_.remove(stripe);
+  if (stripe.identity) striper_.remove(stripe, clock_.now());
   stripe.abort();
   stripes_.erase(&stripe);
 }

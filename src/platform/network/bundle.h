@@ -24,7 +24,7 @@ class Bundle final : Link::Owner {
     virtual std::optional<Identity> identify_stripe(const Link& link, const Link& stripe, const pb::Greeting&) = 0;
   };
 
-  Bundle(Owner& owner, const Clock& clock, Link& link, StripeRule rule);
+  Bundle(Owner& owner, const Clock& clock, Link& link, StripeRule rule, StripeWindow& shared);
   ~Bundle() override { close(); }
   void close();
 
@@ -40,7 +40,7 @@ class Bundle final : Link::Owner {
   size_t unfinished_bytes() const { return gatherer_.unfinished_bytes(); }
   size_t stripes() const { return stripes_.size(); }
 
-  // How many stripes either end could use.
+  // How many stripes either end could use, and the path can bear.
   size_t demand() const;
   void set_grant(size_t stripes) { grant_ = stripes; }
   // How many more stripes this end should dial, if it may dial one now.
@@ -63,6 +63,7 @@ class Bundle final : Link::Owner {
   void on_broken(Link& stripe, Link::Fault fault, const std::string& why) override;
 
   void gather(Link& from, EnvelopeReader& reader, ByteView bytes);
+  void judge_path();
   size_t agreed() const;
   size_t in_use() const;
   bool is_finished(Stripe& stripe, Instant awake_since);
@@ -81,6 +82,11 @@ class Bundle final : Link::Owner {
 
   Bursts bursts_;
   size_t burst_bytes_ = 0;  // For which `need_` was found.
+  StripeWindow& shared_;
+  uint64_t delivered_bytes_ = 0;  // As far as it has been told.
+  uint64_t lost_packets_ = 0;
+  PathAllowance allowance_;
+  uint64_t received_bytes_ = 0;
   DialAllowance dials_;
   size_t need_ = 0;
   size_t grant_ = 0;

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 // A link is doubted once urgent packets have brought nothing for this long, and is stale after as long again.
 constexpr Duration kBeat = 1s;
-// Unasked, a link beats only this often. A packet can cost a machine as much as 50 kB (journal/packets-of-a-step.md).
+// Unasked, a link beats only this often. A packet can cost as much as 50 kB (journal/trials/packets-of-a-step.md).
 constexpr Duration kQuiet = 10s;
 constexpr Duration kStale = 2s;  // Beyond that, before another link is dialled,
 constexpr Duration kDead = 20s;  // and of any silence, before this one is closed.

@@ -141,6 +141,7 @@ class ConnectionPool final : Link::Owner, Bundle::Owner {
   bool was_reached_at_own_address_ = false;
   Instant next_own_address_call_{};
 
+  StripeWindow stripe_window_;
   std::unordered_map<ServerId, std::string> addresses_;
   std::map<ServerId, Peer> peers_;  // Those that are talked to.
   std::map<Link*, std::shared_ptr<Link>> links_;

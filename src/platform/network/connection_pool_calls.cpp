@@ -171,7 +171,8 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   link.peer = id;
   link.address = greeting.address();
   link.identity = std::move(identity);
-  link.bundle = std::make_unique<Bundle>(static_cast<Bundle::Owner&>(*this), clock_, link, config_.stripe_rule);
+  link.bundle =
+      std::make_unique<Bundle>(static_cast<Bundle::Owner&>(*this), clock_, link, config_.stripe_rule, stripe_window_);
   link.last_packet = clock_.now();
   adopt(peer_of(id), link);
 }
@@ -299,7 +300,7 @@ void ConnectionPool::tend_stripes() {
     open += link->bundle->stripes();
   }
   counters_.open_stripes = open;
-  const std::vector<size_t> grants = share_stripes(demands, config_.max_stripes);
+  const std::vector<size_t> grants = share_stripes(demands, stripe_window_.is_open() ? config_.max_stripes : 0);
   for (size_t i = 0; i < bundles.size(); ++i) bundles[i]->set_grant(grants[i]);
 
   for (size_t dials = 0; dials < stripes::kMaxDialsATick && stripe_dials_.has_one(clock_.now()); ++dials) {

@@ -1,4 +1,4 @@
-// The tuned constants of striping, with where each came from. journal/stripes.md has the figures.
+// The tuned constants of striping, with where each came from. journal/decisions/stripes.md has the figures.
 #pragma once
 
 #include <chrono>
@@ -21,11 +21,29 @@ constexpr size_t kMaxOfALink = 16;
 constexpr size_t kMaxOfAServer = 256;
 // A link's need follows its bursts of so many seconds.
 constexpr size_t kSecondsOfBursts = 32;
-// Once the first stripes are open, new ones come only at these rates. So a congested path, on which each is soon
-// spoilt, is left with hardly any, and the handshakes take at most 2% of a core.
+// A link may have so many before it knows its path. Each setback takes one away, and it earns one with so many
+// bytes, sent or received. So a peer with a bad path does not close the window of all stripes.
+constexpr size_t kFirstOfALink = 8;
+constexpr size_t kBytesToEarnOne = 3 << 20;
+// Once the first stripes are open, new ones come only at these rates. The handshakes then take at most 2% of a core.
 constexpr double kDialsOfALinkPerSecond = 1;
 constexpr double kDialsOfAServerPerSecond = 8;
 constexpr size_t kMaxDialsATick = 4;
+
+// ---- The window of all stripes ----
+
+constexpr int64_t kFirstSharedBytes = 1 << 20;
+constexpr int64_t kLeastSharedBytes = 256 << 10;  // Twenty links send as much by themselves.
+constexpr uint64_t kDeliveredForAByte = 16;       // Of growth.
+constexpr uint64_t kDebtOfALoss = 1'500'000;      // A thousand packets.
+// The start of a run and a large move overflow queues once, and must not hold the window down for a hundred steps. So
+// the limit of the debt begins low, and doubles whenever growth soon leads to another overflow.
+constexpr uint64_t kFirstDebtLimit = 8 * kDebtOfALoss;
+constexpr uint64_t kMaxDebtLimit = 400 * kDebtOfALoss;
+// A full queue drops several packets, which TCP finds within a timeout. At the working day's 0.01%, chance does so in
+// under one step of a hundred.
+constexpr uint64_t kLossesOfAnOverflow = 5;
+constexpr Duration kOverflowLasts = 300ms;
 
 // ---- Pieces ----
 

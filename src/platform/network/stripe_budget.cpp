@@ -1,7 +1,7 @@
 #include "platform/network/stripe_budget.h"
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 namespace driftwell {
 
@@ -47,6 +47,12 @@ size_t Bursts::typical(Instant now) const {
     largest = std::max(largest, peak.bytes);
   }
   return next;
+}
+
+void PathAllowance::observe(uint64_t carried_bytes, uint64_t setbacks) {
+  earned_bytes_ += carried_bytes - std::exchange(carried_bytes_, carried_bytes);
+  earned_bytes_ = std::min<uint64_t>(earned_bytes_, (kMaxOfALink + 1) * kBytesToEarnOne);
+  earned_bytes_ -= std::min(earned_bytes_, (setbacks - std::exchange(setbacks_, setbacks)) * kBytesToEarnOne);
 }
 
 DialAllowance::DialAllowance(size_t at_once, double per_second)

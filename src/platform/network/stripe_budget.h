@@ -42,6 +42,19 @@ class Bursts {
   std::array<Peak, stripes::kSecondsOfBursts> peaks_;
 };
 
+// How many stripes a link's path has been able to bear. Trouble that all links have is left to the StripeWindow.
+class PathAllowance {
+ public:
+  // Both are totals.
+  void observe(uint64_t carried_bytes, uint64_t setbacks);
+  size_t stripes() const { return earned_bytes_ / stripes::kBytesToEarnOne; }
+
+ private:
+  uint64_t earned_bytes_ = stripes::kFirstOfALink * stripes::kBytesToEarnOne;
+  uint64_t carried_bytes_ = 0;
+  uint64_t setbacks_ = 0;
+};
+
 // A token bucket that starts full.
 class DialAllowance {
  public:

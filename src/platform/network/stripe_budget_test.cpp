@@ -38,6 +38,18 @@ TEST(StripeBudget, ABurstCountsOnceItRecursAndIsForgottenLater) {
   EXPECT_EQ(bursts.typical(140s), 0U);
 }
 
+TEST(StripeBudget, APathWithManySetbacksBearsNoStripesUntilTheyEnd) {
+  PathAllowance allowance;
+  uint64_t bytes = 0;
+  uint64_t setbacks = 0;
+  const auto after_losing_one_in = [&](uint64_t packets) {
+    for (int i = 0; i < 100; ++i) allowance.observe(bytes += packets * 1448, ++setbacks);
+    return allowance.stripes();
+  };
+  EXPECT_EQ(after_losing_one_in(1000), 0U);
+  EXPECT_EQ(after_losing_one_in(10'000), stripes::kMaxOfALink);
+}
+
 TEST(StripeBudget, DialsComeAtTheirRateOnceTheFirstAreUsedUp) {
   DialAllowance allowance(16, 2);
   int dials = 0;

@@ -23,7 +23,7 @@ size_t Striper::Track::quota(bool with_next_round, Instant now) const {
   return std::max(kWireBytesOfAPiece, rounds * segments * delivery.segment_bytes);
 }
 
-Striper::Striper(Carrier& link) { tracks_.push_back({&link}); }
+Striper::Striper(Carrier& link, StripeWindow& shared) : shared_(shared) { tracks_.push_back({&link}); }
 
 const Striper::Track& Striper::track_of(const Carrier& stripe) const {
   const auto track = std::ranges::find(tracks_, &stripe, &Track::carrier);
@@ -31,8 +31,9 @@ const Striper::Track& Striper::track_of(const Carrier& stripe) const {
   return *track;
 }
 
-bool Striper::has_sound_stripe() const {
-  return std::any_of(tracks_.begin() + 1, tracks_.end(), [](const Track& each) { return each.state == State::sound; });
+bool Striper::can_use_stripes() const {
+  return shared_.is_open() &&
+         std::any_of(tracks_.begin() + 1, tracks_.end(), [](const Track& each) { return each.state == State::sound; });
 }
 
 void Striper::add(Carrier& stripe, Instant now) {
@@ -41,11 +42,12 @@ void Striper::add(Carrier& stripe, Instant now) {
   look_at(tracks_.back(), now);
 }
 
-void Striper::remove(const Carrier& stripe) {
+void Striper::remove(const Carrier& stripe, Instant now) {
   Track& track = track_of(stripe);
   std::ranges::move(track.pieces, std::back_inserter(to_resend_));
   written_by_removed_ += stripe.written();
   tracks_.erase(tracks_.begin() + (&track - tracks_.data()));
+  note_written(now);
 }
 
 void Striper::take_receipt(const Receipt& receipt) {
@@ -72,21 +74,25 @@ bool Striper::is_watchful() const {
 
 // ---- What has been delivered ----
 
-void Striper::note_written() {
-  uint64_t written = written_by_removed_;
-  for (const Track& track : tracks_) written += track.carrier->written();
+void Striper::note_written(Instant now) {
+  uint64_t written = written_by_removed_ + link().carrier->written();
+  int64_t outstanding = 0;
+  for (const Track& track : std::span(tracks_).subspan(1)) {
+    written += track.carrier->written();
+    outstanding += static_cast<int64_t>(track.carrier->written() - track.settled());
+  }
   window_.note_written(written - window_.written());
+  shared_.note_outstanding(outstanding - std::exchange(in_shared_, outstanding), now);
 }
 
 void Striper::look(Instant now) {
-  note_written();
   uint64_t acknowledged = written_by_removed_;
   for (Track& track : tracks_) {
     if (tracks_.size() == 1 || (track.outstanding() > 0 && now >= track.next_look)) look_at(track, now);
-    acknowledged += track.acknowledged;
+    acknowledged += track.settled();
   }
+  note_written(now);
   if (delivery_.is_known()) delivery_.acknowledged_bytes = acknowledged;
-  delivery_.retransmissions = retransmissions_;
   const uint64_t before = window_.acknowledged();
   window_.observe(delivery_, now);
   if (window_.acknowledged() > before) last_acknowledgement_ = now;
@@ -106,6 +112,7 @@ void Striper::look_at(Track& track, Instant now) {
     delivery_ = track.delivery;
     delivery_.shortest_round_trip = std::min(delivery_.shortest_round_trip, link().delivery.shortest_round_trip);
   }
+  delivery_.retransmissions = retransmissions_;
 
   const bool is_link = &track == &link();
   for (; is_link && !track.pieces.empty() && track.pieces.front().end <= track.acknowledged; track.pieces.pop_front()) {
@@ -115,6 +122,10 @@ void Striper::look_at(Track& track, Instant now) {
   const Duration round_trip = track.delivery.present_round_trip;
   const bool is_late = !track.pieces.empty() && track.pieces.back().end > track.acknowledged &&
                        now - track.waiting_since > round_trip + std::max(round_trip / 2, kLateAcknowledgement);
+  if (retransmitted > 0 && now >= next_setback_) {
+    ++setbacks_;
+    next_setback_ = now + round_trip;
+  }
   if (track.state == State::sound && (is_late || retransmitted > 0)) {
     track.state = State::stalled;
     evacuate(track);
@@ -124,11 +135,12 @@ void Striper::look_at(Track& track, Instant now) {
 }
 
 void Striper::evacuate(Track& track) {
-  if (!has_sound_stripe() && link().state != State::sound) return;
-  const auto stays = [&](const Piece& piece) { return piece.end <= track.acknowledged || piece.sends > 1; };
+  if (!can_use_stripes() && link().state != State::sound) return;
+  const auto stays = [&](const Piece& piece) { return piece.end <= track.acknowledged; };
   const auto leaving = std::stable_partition(track.pieces.begin(), track.pieces.end(), stays);
   std::move(leaving, track.pieces.end(), std::back_inserter(to_resend_));
   track.pieces.erase(leaving, track.pieces.end());
+  track.written_off = track.carrier->written();
 }
 
 // ---- Dealing ----
@@ -140,20 +152,24 @@ size_t Striper::send(Frame opening, Outbox& outbox, size_t most_bytes, Instant n
   size_t room = unconfirmed_bytes_ < kMaxUnconfirmedBytes ? std::min(most_bytes, window_.room()) : 0;
 
   link().unwritten = std::move(opening);
-  if (is_link_free) deal_to_link(outbox, has_sound_stripe() ? 0 : room, now);
-  if (has_sound_stripe()) {
+  if (is_link_free) deal_to_link(outbox, can_use_stripes() ? 0 : room, now);
+  if (can_use_stripes()) {
     for (const bool with_next_round : {false, true}) {
       // The link holds only what leaves at once, so that it is always free for an urgent packet.
       for (Track& track : std::span(tracks_).subspan(with_next_round ? 1 : 0)) {
-        if (track.state != State::sound || !track.carrier->writable()) continue;
-        deal(track, track.quota(with_next_round, now), outbox, room, now);
+        deal(track, track.quota(with_next_round, now), &track == &link() ? Lane::query : Lane::background, outbox, room,
+             now);
       }
     }
+    // It must not idle, though, while the stripes of other links take up the window.
+    const size_t quota = link().quota(false, now);
+    const bool is_crowded_out = !shared_.has_room(Lane::store) && std::cmp_less(in_shared_, quota);
+    if (is_crowded_out) deal(link(), quota, Lane::background, outbox, room, now);
   }
 
   size_t bytes = 0;
   for (Track& track : tracks_) bytes += write(track, now);
-  note_written();
+  note_written(now);
   return bytes;
 }
 
@@ -167,7 +183,7 @@ void Striper::deal_to_link(Outbox& outbox, size_t room, Instant now) {
   if (auto urgent = cut(outbox, Lane::control, Lane::control, kFrameBytes)) put(link(), std::move(*urgent), now);
 
   // A piece that two connections have failed does not try all the others.
-  const bool takes_all = !has_sound_stripe();
+  const bool takes_all = !can_use_stripes();
   for (auto piece = to_resend_.begin(); piece != to_resend_.end() && link().unwritten_bytes < kFrameBytes;) {
     const bool is_taken = takes_all || piece->sends > 1;
     if (is_taken) put(link(), std::move(*piece), now);
@@ -182,8 +198,8 @@ void Striper::deal_to_link(Outbox& outbox, size_t room, Instant now) {
 }
 
 // A piece that is sent again needs no room in the window, which may be full of the very bytes that are stuck.
-void Striper::deal(Track& track, size_t quota, Outbox& outbox, size_t& room, Instant now) {
-  const Lane last = &track == &link() ? Lane::query : Lane::background;
+void Striper::deal(Track& track, size_t quota, Lane last, Outbox& outbox, size_t& room, Instant now) {
+  if (track.state != State::sound || !track.carrier->writable()) return;
   for (;;) {
     // A small packet fits where a whole piece would not.
     const size_t held = track.outstanding() + track.unwritten_bytes;
@@ -196,6 +212,7 @@ void Striper::deal(Track& track, size_t quota, Outbox& outbox, size_t& room, Ins
     }
     const std::optional<Lane> lane = outbox.first_waiting(Lane::step, last);
     if (room == 0 || !lane || !(has_room_for_piece || outbox.waiting_bytes(*lane) < left / 2)) return;
+    if (&track != &link() && !shared_.has_room(*lane)) return;
     Piece piece = *cut(outbox, *lane, *lane, kPieceBytes);
     room -= std::min(room, size_of(piece.envelope));
     put(track, std::move(piece), now);
@@ -215,10 +232,14 @@ void Striper::put(Track& track, Piece piece, Instant now) {
   const size_t bytes = size_of(piece.envelope);
   track.unwritten.insert(track.unwritten.end(), piece.envelope.begin(), piece.envelope.end());
   track.unwritten_bytes += bytes;
+  if (&track != &link()) {
+    in_shared_ += static_cast<int64_t>(bytes);
+    shared_.note_outstanding(static_cast<int64_t>(bytes), now);
+  }
   ++piece.sends;
   piece.sent = now;
   piece.end = track.carrier->written() + track.unwritten_bytes;  // TLS adds a little.
-  const bool can_move = piece.lane != Lane::control && piece.sends == 1 && has_sound_stripe();
+  const bool can_move = piece.lane != Lane::control && piece.sends == 1 && can_use_stripes();
   if (&track != &link() || can_move) return track.pieces.push_back(std::move(piece));
   unconfirmed_bytes_ -= bytes;
 }

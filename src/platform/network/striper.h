@@ -2,18 +2,19 @@
 // no clock.
 //
 // Each connection gets what it can send at once, and then what it will send in its next round trip. The rest waits in
-// the outbox, where urgent packets can pass it. All connections share one SendWindow.
+// the outbox, where urgent packets can pass it. All connections share one SendWindow, and the stripes also their
+// server's StripeWindow.
 //
 // A piece on a stripe is kept until the peer's receipt covers it, and is sent again if its stripe is removed. So
-// nothing is lost while the link itself lasts. A piece is also sent again, once, if its connection stalls or has lost a
+// nothing is lost while the link itself lasts. A piece is also sent again if its connection stalls or has lost a
 // packet.
 #pragma once
 
 #include <deque>
 
 #include "platform/network/gatherer.h"
-#include "platform/network/params.h"
 #include "platform/network/send_window.h"
+#include "platform/network/stripe_window.h"
 
 namespace driftwell {
 
@@ -31,12 +32,13 @@ class Carrier {
 
 class Striper {
  public:
-  explicit Striper(Carrier& link);
+  Striper(Carrier& link, StripeWindow& shared);
+  Striper(const Striper&) = delete;
 
   // To be called with the first report. From then on, pieces go into envelopes, and stripes may be added.
   void begin_numbering() { is_numbering_ = true; }
   void add(Carrier& stripe, Instant now);
-  void remove(const Carrier& stripe);
+  void remove(const Carrier& stripe, Instant now);
   void take_receipt(const Receipt& receipt);
 
   // Asks the kernel what has been delivered.
@@ -51,6 +53,9 @@ class Striper {
   bool is_spared(const Carrier& stripe) const { return track_of(stripe).state == State::spared; }
   // When the oldest piece on it that has no receipt was sent.
   std::optional<Instant> unconfirmed_since(const Carrier& stripe) const;
+
+  // In how many round trips any of the connections has lost packets.
+  uint64_t setbacks() const { return setbacks_; }
 
   const SendWindow& window() const { return window_; }
   // Of all connections together.
@@ -79,6 +84,7 @@ class Striper {
     State state = State::sound;
     TcpDelivery delivery;
     uint64_t acknowledged = 0;
+    uint64_t written_off = 0;  // The window does not wait for these bytes, since their pieces have gone another way.
     Instant next_look{};
     Instant waiting_since{};  // For the next acknowledgement.
     Instant last_write{};
@@ -87,24 +93,27 @@ class Striper {
     size_t unwritten_bytes = 0;
 
     size_t outstanding() const { return carrier->written() - acknowledged; }
+    uint64_t settled() const { return std::max(acknowledged, written_off); }
     size_t quota(bool with_next_round, Instant now) const;
   };
 
   Track& link() { return tracks_.front(); }
   const Track& track_of(const Carrier& stripe) const;
   Track& track_of(const Carrier& stripe) { return const_cast<Track&>(std::as_const(*this).track_of(stripe)); }
-  bool has_sound_stripe() const;
+  bool can_use_stripes() const;
   bool is_confirmed(const Piece& piece) const { return piece.number < receipt_[static_cast<size_t>(piece.lane)]; }
   void look_at(Track& track, Instant now);
   void evacuate(Track& track);
-  void note_written();
+  void note_written(Instant now);
 
   std::optional<Piece> cut(Outbox& outbox, Lane first, Lane last, size_t most_bytes);
   void put(Track& track, Piece piece, Instant now);
   void deal_to_link(Outbox& outbox, size_t room, Instant now);
-  void deal(Track& track, size_t quota, Outbox& outbox, size_t& room, Instant now);
+  void deal(Track& track, size_t quota, Lane last, Outbox& outbox, size_t& room, Instant now);
   size_t write(Track& track, Instant now);
 
+  StripeWindow& shared_;
+  int64_t in_shared_ = 0;      // The outstanding bytes that it has been told of.
   std::vector<Track> tracks_;  // The link's is the first.
   std::deque<Piece> to_resend_;
   size_t unconfirmed_bytes_ = 0;  // Of the pieces in those two.
@@ -116,6 +125,8 @@ class Striper {
   TcpDelivery delivery_;
   uint64_t written_by_removed_ = 0;
   uint32_t retransmissions_ = 0;
+  uint64_t setbacks_ = 0;
+  Instant next_setback_{};
   Instant last_acknowledgement_{};
 };
 

@@ -108,7 +108,7 @@ class StriperTest : public testing::Test {
   }
 
   void close(std::list<Wire>::iterator stripe) {
-    striper_.remove(*stripe);
+    striper_.remove(*stripe, now_);
     stripes_.erase(stripe);
   }
 
@@ -118,7 +118,8 @@ class StriperTest : public testing::Test {
   std::list<Wire> stripes_;
   bool is_numbering_ = false;
   Outbox outbox_;
-  Striper striper_{link_};
+  StripeWindow shared_;
+  Striper striper_{link_, shared_};
   Gatherer gatherer_;
   std::array<std::deque<Packet>, kLanes> awaited_;
 };
@@ -164,6 +165,24 @@ TEST_F(StriperTest, AStripeThatHasLostAPacketGetsNoMorePieces) {
   EXPECT_TRUE(striper_.is_spared(stripes_.front()));
   EXPECT_FALSE(striper_.is_spared(stripes_.back()));
   EXPECT_LT(stripes_.front().total, 50'000U);
+}
+
+TEST_F(StriperTest, StripesKeepToTheirServersWindowAndTheLinkDoesWithoutIt) {
+  open_stripes(8);
+  const auto on_stripes = [&] {
+    uint64_t bytes = 0;
+    for (const Wire& stripe : stripes_) bytes += stripe.total;
+    return bytes;
+  };
+  shared_.note_outstanding(stripes::kFirstSharedBytes, now_);
+  push(Lane::step, 300'000);
+  push(Lane::store, 300'000);
+  EXPECT_LT(round_trips_until_all_has_come(), 10);
+  EXPECT_EQ(on_stripes(), 0U);
+  shared_.note_outstanding(-stripes::kFirstSharedBytes, now_);
+  push(Lane::store, 300'000);
+  round_trips_until_all_has_come();
+  EXPECT_GT(on_stripes(), 300'000U);
 }
 
 TEST_F(StriperTest, KeepsOnlySoMuchForAPeerThatSendsNoReceipts) {

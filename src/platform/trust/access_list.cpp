@@ -163,6 +163,18 @@ std::vector<pb::Command::Note> AccessList::missing_from(const pb::ClusterConfig&
   return missing;
 }
 
+// Every server learns of a token from the append, and sees it committed only later. If they all passed it on meanwhile,
+// the leader would be slower still to commit it.
+std::vector<pb::Command::Note> AccessList::to_pass_on(
+    const pb::ClusterConfig& committed, const google::protobuf::Map<std::string, std::string>& appended) const {
+  std::vector<pb::Command::Note> notes = missing_from(committed);
+  std::erase_if(notes, [&](const pb::Command::Note& note) {
+    const auto same = appended.find(note.key());
+    return note.key().starts_with("token/") && same != appended.end() && same->second == note.value();
+  });
+  return notes;
+}
+
 std::optional<pb::AccessRecord> AccessList::find(pb::AccessRecord::Kind kind, const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(note_key(kind, name));

@@ -68,6 +68,9 @@ class AccessList {
   std::vector<Bytes> signed_records() const;
   // The notes that `config` lacks, or has only an older record for.
   std::vector<pb::Command::Note> missing_from(const pb::ClusterConfig& config) const;
+  // Those of them that the leader should be told of. `appended` has the notes of the newest configuration that it sent.
+  std::vector<pb::Command::Note> to_pass_on(const pb::ClusterConfig& committed,
+                                            const google::protobuf::Map<std::string, std::string>& appended) const;
 
   std::optional<pb::AccessRecord> find(pb::AccessRecord::Kind kind, const std::string& name) const;
   // The same record with its signature, or nothing.

@@ -63,6 +63,19 @@ TEST_F(AccessListTest, ALeaderCannotDropARecordOrBringAnOldOneBack) {
   EXPECT_TRUE(access_.missing_from(with_note(ada_key_, revocation)).empty());
 }
 
+TEST_F(AccessListTest, ATokenThatAwaitsItsCommitIsNotSentBackToTheLeader) {
+  const pb::ClusterConfig committed, appended = with_note(ada_key_, ada_record_);
+  access_.add_notes(appended);
+  EXPECT_TRUE(access_.to_pass_on(committed, appended.notes()).empty());
+  EXPECT_EQ(access_.to_pass_on(committed, committed.notes()).size(), 1U) << "a new leader has dropped the append";
+
+  const Bytes revocation = pool_.revocation(kToken, "ada.lovelace");
+  access_.add(revocation);
+  const std::vector<pb::Command::Note> passed = access_.to_pass_on(committed, appended.notes());
+  ASSERT_EQ(passed.size(), 1U) << "the append has an older record of that token";
+  EXPECT_EQ(passed[0].value(), revocation);
+}
+
 TEST_F(AccessListTest, ARecordReplacesOneFromAClockThatWasAhead) {
   pb::AccessRecord record = ada_.record;
   record.set_serial(UINT64_MAX / 2);

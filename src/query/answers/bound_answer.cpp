@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "cluster/catalog/edits.h"
 #include "dynamics/weights.h"
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
@@ -126,7 +127,7 @@ Answerer ask_bound(Parameters& parameters) {
   const pb::Selection asked = parameters.selection();
   const uint64_t count = parameters.whole("count", 100, kMaxSample).value_or(kDefaultBoundSample);
   // Off by default, since it makes the answer longer. Turn it on to follow the bound particles by their IDs. The gain
-  // was not measured. See journal/bound-mass-and-nuclei.md.
+  // was not measured. See journal/decisions/bound-mass-and-nuclei.md.
   const bool lists_members = parameters.choice("members", {"false", "true"}) == "true";
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     pb::Selection selection = asked;
@@ -152,7 +153,9 @@ Answerer ask_bound(Parameters& parameters) {
                               make_scalar("bound_count", uint64_t{bound.size()})};
     add_resolution(arrays, sampler.types(), kSampleForClumps);
     if (lists_members) {
-      arrays.push_back(make_array("ids", ids_within(bound.id, asked, reader.map().tally().identity())));
+      const uint64_t salt =
+          sample_salt(*reader.pool().view().config, reader.run().id(), reader.map().tally().identity());
+      arrays.push_back(make_array("ids", ids_within(bound.id, asked, salt)));
     }
     return table_response(reader, std::move(arrays), format);
   };

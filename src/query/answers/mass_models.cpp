@@ -1,6 +1,5 @@
 #include "query/answers/mass_models.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,7 +8,7 @@
 #include <numbers>
 #include <numeric>
 
-#include "dynamics/grid_choice.h"
+#include "dynamics/portable_math.h"
 #include "query/answers/cache_key.h"
 #include "query/answers/samples.h"
 #include "query/holder/smooth_potential.h"
@@ -19,34 +18,30 @@ namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
-using Box = MassModels::Box;
-using Tile = MassModels::Tile;
+using Box = std::array<double, 6>;  // As in a selection.
 
 constexpr Box kAllSpace{-INFINITY, -INFINITY, -INFINITY, INFINITY, INFINITY, INFINITY};
 
-// journal/energy-and-the-sky.md has the measurements behind these.
+// journal/decisions/energy-and-the-sky.md has the measurements behind these.
 
 // The first tree is planned from a sample of this size. A run that is no larger gets a leaf for each particle.
 constexpr double kSampleCount = 16384;
 // So does a family of up to so many, such as black holes, which the sample would miss.
-constexpr uint64_t kMostInASmallFamily = 1024;
+constexpr uint64_t kMostInASmallFamily = 4096;
 constexpr size_t kMostSampledInLeaf = 6;
 // A leaf's roughness is the share of the potential that depends on how its mass is arranged. Errors are about a tenth
-// of it. Leaves are split down to the first value, and a model that stays above the second is not used.
-constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 2e-2;
+// of it. Leaves are split down to the first value, and those that stay above the second are corrected.
+constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 8e-3;
 // A leaf's graininess is the greatest share of the potential by which it can err beside its heaviest particle.
-// Leaves are split down to the first value, and a model that stays above the second is not used.
+// Leaves are split down to the first value where that pays, and those that stay above the second are corrected.
 constexpr double kWantedGraininess = 2e-3, kWorstGraininess = 4e-3;
-// So many of a family can be heavy. The share of space in which a well shows falls with the square of their number.
-constexpr double kMostHeavyParticles = 65'536;
+constexpr size_t kMostCorrections = 200'000;        // In one task, where they take 2.4 MB.
 constexpr size_t kMaxSplitCells = 24'000;           // The model then takes up to 4 MB, and the sums of a census 16 MB.
 constexpr size_t kMaxSplitCellsForGrains = 18'000;  // The rest is for the rough leaves that this uncovers.
 constexpr int kMaxRounds = 24;
-constexpr int kMaxTilesInAQuery = 64;   // With those that are halved. Each takes seconds.
 constexpr uint64_t kFewestToFill = 64;  // About as many cells as a zoom on the whole of a lump makes.
 // A census counts masses in 2^-26 of this share of their total, which is as fine as its words allow.
 constexpr int kMassUnitBits = -34;
-constexpr double kOpeningOfEstimates = 1;
 // Judging a leaf takes about as long as encoding this many items of an answer.
 constexpr uint64_t kItemsInLeaf = 100;
 
@@ -66,17 +61,11 @@ struct Family {
 
 struct RoughLump {
   double roughness;
-  double graininess;    // It is 0 unless the lump has a heavy particle.
-  double missing_well;  // The same for any particle.
+  double graininess;
+  double depth;  // Of the potential against which both are measured.
   size_t family;
   Lump lump;
 };
-
-[[noreturn]] void refuse_so_much_structure() {
-  throw HttpError(413,
-                  "there are too many separate systems or heavy particles here to model their potential in one query; "
-                  "choose a smaller sphere or box, or use `driftwell export --forces`");
-}
 
 std::vector<Family> plan_families(StepReader& reader) {
   const Physics& physics = reader.physics();
@@ -125,68 +114,34 @@ pb::MassModel model_of(const Physics& physics, const std::vector<Family>& famili
   return model;
 }
 
-GridBox bounds_of(const Box& box, const Grid& grid) {
-  GridBox bounds;
-  for (int axis = 0; axis < 3; ++axis) {
-    bounds.low[axis] = position_on_grid(grid, axis, box[axis]).value_or(INT64_MIN);
-    bounds.high[axis] = std::max(position_on_grid(grid, axis, box[3 + axis]).value_or(INT64_MAX), bounds.low[axis]);
-  }
-  return bounds;
-}
-
-// Particles over this mass are heavy. They are all of a small family. In a larger one they stand out from the crowd,
-// which is too large to be told apart, and must not take their room.
-double mass_of_the_crowd(const Family& family) {
-  constexpr double kStandingOut = 2;
-  std::vector<std::pair<double, double>> counts;
-  for (const Lump& lump : family.lumps) counts.emplace_back(lump.heaviest, lump.heavy_count);
-  std::ranges::sort(counts, std::greater());
-  double heavier = 0;
-  for (const auto& [mass, count] : counts) {
-    heavier += count;
-    if (heavier > kMostHeavyParticles) return kStandingOut * mass;
-  }
-  return 0;
-}
-
-// How much of the well of a lump's heaviest particle its cloud can lack, at this distance from the lump's centre.
-double lost_well(const Lump& lump, double leaf_width, double softening, double gap) {
+// How much of the well of a lump's heaviest particle its cloud can lack.
+double lost_well(const Lump& lump, double leaf_width, double softening) {
   const double offset = std::min(lump.radius * std::sqrt(lump.mass / lump.heaviest - 1), leaf_width);
-  const double nearest = std::max(gap - offset, 0.0), sharp = softening * softening + nearest * nearest;
-  return lump.heaviest * (1 / std::sqrt(sharp) - 1 / std::sqrt(sharp + offset * offset + lump.radius * lump.radius));
+  const double squared_blur = offset * offset + lump.radius * lump.radius;
+  return lump.heaviest * (1 / softening - 1 / std::sqrt(softening * softening + squared_blur));
 }
 
-// A lump is judged at the region's nearest point, by its quadrupole's greatest possible size there and by its lost
-// well, over the potential of all the other mass.
-std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector<Family>& families,
-                                   const GridBox& region) {
-  SmoothPotential potential(model, kOpeningOfEstimates);
+// A lump is judged by its quadrupole's greatest possible size and by its lost well, over the potential of all the other
+// mass at its centre.
+std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector<Family>& families) {
+  SmoothPotential potential(model, SmoothPotential::kRoughOpening);
   const Physics& physics = potential.physics();
   std::vector<RoughLump> found;
   Particles probes;
   for (size_t index = 0; index < families.size(); ++index) {
     const Family& family = families[index];
     const double softening = physics.softening[family.any_type] / physics.grid.position_unit;
-    const double crowd = mass_of_the_crowd(family);
     for (const Lump& lump : family.lumps) {
       if (lump.radius == 0) continue;
-      Particle probe{.type = family.any_type};
-      double squared_gap = 0;
-      for (int axis = 0; axis < 3; ++axis) {
-        const int64_t centre = CensusTree::coordinate_of(lump.centre[axis]);
-        probe.position[axis] = std::clamp(centre, region.low[axis], region.high[axis]);
-        const auto gap = static_cast<double>(static_cast<__int128>(centre) - probe.position[axis]);
-        squared_gap += gap * gap;
-      }
-      if (squared_gap == 0) probe.mass = lump.mass;
+      Particle probe{.type = family.any_type, .mass = lump.mass};
+      for (int axis = 0; axis < 3; ++axis) probe.position[axis] = CensusTree::coordinate_of(lump.centre[axis]);
       probes.push_back(probe);
-      const double variance = lump.radius * lump.radius, squared = variance + softening * softening + squared_gap;
+      const double variance = lump.radius * lump.radius, squared = variance + softening * softening;
       const double quadrupole =
           physics.G * lump.mass / physics.grid.position_unit * variance / (squared * std::sqrt(squared));
       const double width = std::ldexp(1, family.tree->leaves[lump.leaf].width_bits);
-      const double well =
-          physics.G / physics.grid.position_unit * lost_well(lump, width, softening, std::sqrt(squared_gap));
-      found.push_back({quadrupole, lump.heaviest > crowd ? well : 0, well, index, lump});
+      const double well = physics.G / physics.grid.position_unit * lost_well(lump, width, softening);
+      found.push_back({quadrupole, well, 0, index, lump});
     }
   }
   std::vector<uint32_t> all(probes.size());
@@ -194,9 +149,9 @@ std::vector<RoughLump> judge_lumps(const pb::MassModel& model, const std::vector
   std::vector<double> potentials(probes.size());
   potential.evaluate(probes, all, potentials.data());
   for (size_t i = 0; i < found.size(); ++i) {
-    found[i].roughness /= std::abs(potentials[i]);
-    found[i].graininess /= std::abs(potentials[i]);
-    found[i].missing_well /= std::abs(potentials[i]);
+    found[i].depth = std::abs(potentials[i]);
+    found[i].roughness /= found[i].depth;
+    found[i].graininess /= found[i].depth;
   }
   return found;
 }
@@ -227,6 +182,39 @@ CensusTree::Zoom part_heaviest(const RoughLump& grainy, const CensusTree& tree) 
   return {lump.leaf, lump.centre, 0, std::min(lump.radius * std::sqrt(2 / share_of_others), half_width)};
 }
 
+// To part a heavy particle from many light ones spares fetching them all. It does not pay among its equals.
+bool is_worth_parting(const RoughLump& grainy) {
+  return static_cast<double>(grainy.lump.count) > kFewestToFill * grainy.lump.heavy_count;
+}
+
+// In grid steps. Further out, neither the lump's quadrupole nor the whole well of its heaviest particle can show.
+double reach_of_errors(const Physics& physics, const RoughLump& one) {
+  const double scale = physics.G / (one.depth * physics.grid.position_unit);
+  const double cubed = scale * one.lump.mass * one.lump.radius * one.lump.radius / kWantedRoughness;
+  constexpr double kLongest = 0x1p63;
+  const double well = scale * one.lump.heaviest / kWantedGraininess;
+  if (!(cubed < kLongest * kLongest * kLongest && well < kLongest)) return kLongest;
+  return std::min(std::max(portable::exp(portable::log(std::max(cubed, 1.0)) / 3), well), kLongest);
+}
+
+std::vector<std::vector<CoarseLeaf>> coarse_leaves(const Physics& physics, const std::vector<Family>& families,
+                                                   const std::vector<RoughLump>& judged) {
+  std::vector<std::vector<CoarseLeaf>> leaves(families.size());
+  for (const RoughLump& one : judged) {
+    if (!(one.roughness > kWorstRoughness || one.graininess > kWorstGraininess)) continue;
+    const auto& [low, width_bits] = families[one.family].tree->leaves[one.lump.leaf];
+    const auto margin = static_cast<uint64_t>(reach_of_errors(physics, one));
+    GridBox zone;
+    for (int axis = 0; axis < 3; ++axis) {
+      const uint64_t high = low[axis] + ((uint64_t{1} << width_bits) - 1);
+      zone.low[axis] = CensusTree::coordinate_of(low[axis] - std::min(margin, low[axis]));
+      zone.high[axis] = CensusTree::coordinate_of(high + std::min(margin, UINT64_MAX - high));
+    }
+    leaves[one.family].push_back({one.lump.leaf, low, zone});
+  }
+  return leaves;
+}
+
 // Splits as many of the first as there is room for. Returns false if that changes nothing.
 bool refine(std::vector<Family>& families, std::span<const RoughLump> rough, decltype(zoom_into) zoom,
             size_t most_cells) {
@@ -247,32 +235,23 @@ bool refine(std::vector<Family>& families, std::span<const RoughLump> rough, dec
   return false;
 }
 
-// Each half has as many of the box's lumps, and so needs about as many cells. The cut is across their longest extent.
-std::array<Box, 2> halves_of(const Box& box, const std::vector<Family>& families, const Grid& grid) {
+// Each half has as many of them. The cut is across their longest extent. Empty if that does not part them.
+std::optional<std::array<Box, 2>> halves_of(const std::vector<Correction>& corrections) {
   std::array<std::vector<double>, 3> places;
-  for (const Family& family : families) {
-    for (const Lump& lump : family.lumps) {
-      Vector place;
-      bool is_inside = true;
-      for (int axis = 0; axis < 3; ++axis) {
-        place[axis] = grid.position(axis, CensusTree::coordinate_of(lump.centre[axis]));
-        is_inside &= place[axis] >= box[axis] && place[axis] < box[3 + axis];
-      }
-      for (int axis = 0; axis < 3 && is_inside; ++axis) places[axis].push_back(place[axis]);
-    }
+  for (int axis = 0; axis < 3; ++axis) {
+    for (const Correction& correction : corrections) places[axis].push_back(correction.position[axis]);
+    std::ranges::sort(places[axis]);
   }
-  const size_t count = places[0].size();
-  if (count == 0) refuse_so_much_structure();
-  for (std::vector<double>& along : places) std::ranges::sort(along);
+  const size_t count = corrections.size();
   const auto extent = [&](int axis) { return places[axis][3 * count / 4] - places[axis][count / 4]; };
   const int axis = std::ranges::max(std::array{0, 1, 2}, {}, extent);
-  std::array halves{box, box};
+  if (places[axis][count / 2] == places[axis].front()) return std::nullopt;
+  std::array halves{kAllSpace, kAllSpace};
   halves[0][3 + axis] = halves[1][axis] = places[axis][count / 2];
   return halves;
 }
 
-Tile fit(StepReader& reader, const Box& box) {
-  const GridBox region = bounds_of(box, reader.physics().grid);
+FittedModel fit(StepReader& reader) {
   reader.set_urgency(pb::QueryTask::WIDE);
   std::vector<Family> families = plan_families(reader);
   for (int round = 1;; ++round) {
@@ -284,28 +263,27 @@ Tile fit(StepReader& reader, const Box& box) {
       }
       lumps += family.lumps.size();
     }
-    double roughness = 0, graininess = 0, missing_well = 0;
+    double roughness = 0, graininess = 0;
     bool is_refined = false;
-    pb::MassModel model;
+    FittedModel fitted;
     reader.compute(kItemsInLeaf * lumps, [&] {
-      model = model_of(reader.physics(), families);
-      const std::vector<RoughLump> judged = judge_lumps(model, families, region);
+      fitted.model = model_of(reader.physics(), families);
+      const std::vector<RoughLump> judged = judge_lumps(fitted.model, families);
+      fitted.coarse = coarse_leaves(reader.physics(), families, judged);
       const std::vector<RoughLump> rough = those_over(judged, &RoughLump::roughness, kWantedRoughness);
-      const std::vector<RoughLump> grainy = those_over(judged, &RoughLump::graininess, kWantedGraininess);
+      std::vector<RoughLump> grainy = those_over(judged, &RoughLump::graininess, kWantedGraininess);
+      std::erase_if(grainy, std::not_fn(is_worth_parting));
       roughness = rough.empty() ? 0 : rough.front().roughness;
       graininess = grainy.empty() ? 0 : grainy.front().graininess;
-      for (const RoughLump& lump : judged) missing_well = std::max(missing_well, lump.missing_well);
       // A few leaves that are just over what is wanted are not worth another census.
       is_refined =
           round < kMaxRounds &&
-          ((roughness > 2 * kWantedRoughness && refine(families, rough, zoom_into, kMaxSplitCells)) ||
+          ((roughness > kWorstRoughness && refine(families, rough, zoom_into, kMaxSplitCells)) ||
            (graininess > kWorstGraininess && refine(families, grainy, part_heaviest, kMaxSplitCellsForGrains)));
     });
     spdlog::debug("census {} of the mass has {} lumps, with a roughness of {:.2g} and a graininess of {:.2g}", round,
                   lumps, roughness, graininess);
-    if (is_refined) continue;
-    if (roughness <= kWorstRoughness && graininess <= kWorstGraininess) return {std::move(model), missing_well};
-    return {.halves = halves_of(box, families, reader.physics().grid)};
+    if (!is_refined) return fitted;
   }
 }
 
@@ -318,59 +296,67 @@ bool needs_model(const pb::Binning& binning) {
          std::ranges::any_of(binning.moments(), needs_mass_model, &pb::Binning::Moment::first);
 }
 
-void give_model(pb::QueryTask& task, const pb::MassModel& model) {
+void give_model(pb::QueryTask& task, pb::MassModel model, const std::vector<Correction>& corrections) {
+  for (const Correction& correction : corrections) {
+    model.add_corrected_ids(correction.id);
+    model.add_corrections(correction.potential);
+  }
   if (needs_model(task.selection())) *task.mutable_selection()->mutable_mass_model() = model;
   if (needs_model(task.binning())) *task.mutable_binning()->mutable_mass_model() = model;
 }
 
-// Whatever its cuts on the potential say.
-bool may_select_any(StepReader& reader, pb::Selection selection) {
-  const auto needs_it = [](const pb::Selection::Cut& cut) { return needs_mass_model(cut.quantity()); };
-  auto& cuts = *selection.mutable_cuts();
-  cuts.erase(std::remove_if(cuts.begin(), cuts.end(), needs_it), cuts.end());
-  selection.clear_galaxy();
-  return std::ranges::any_of(reader.count_types(selection), [](uint64_t count) { return count > 0; });
+uint64_t remembered_bytes(uint64_t limit_bytes) {
+  return std::clamp(limit_bytes / kLimitOverMemo, kLeastRememberedBytes, kMostRememberedBytes);
+}
+
+size_t bytes_of(const FittedModel& fitted) {
+  size_t bytes = fitted.model.ByteSizeLong();
+  for (const std::vector<CoarseLeaf>& leaves : fitted.coarse) bytes += leaves.size() * sizeof(CoarseLeaf);
+  return bytes;
 }
 
 }  // namespace
 
 MassModels::MassModels(const ViewWatch& watch, uint64_t limit_bytes)
-    : memo_(watch, std::clamp(limit_bytes / kLimitOverMemo, kLeastRememberedBytes, kMostRememberedBytes),
-            [](const Tile& tile) { return tile.model ? tile.model->ByteSizeLong() : 0; }) {}
+    : memo_(watch, remembered_bytes(limit_bytes), bytes_of),
+      near_wells_(watch, remembered_bytes(limit_bytes) / 2, kRememberedFor) {}
 
-std::shared_ptr<const Tile> MassModels::get(StepReader& reader, const Box& box) {
-  auto tile = memo_.get(cache_key(reader, fmt::format("{}", box)), kRememberedFor, [&] { return fit(reader, box); });
+std::shared_ptr<const FittedModel> MassModels::get(StepReader& reader) {
+  auto fitted = memo_.get(cache_key(reader), kRememberedFor, [&] { return fit(reader); });
   reader.set_urgency(pb::QueryTask::BULK);
-  if (tile->model) reader.note_missing_well(tile->missing_well);
-  return tile;
+  return fitted;
 }
 
 void MassModels::complete(StepReader& reader, pb::QueryTask& task) {
   if (!lacks_mass_model(task)) return;
-  if (const auto all = get(reader, kAllSpace); all->model) give_model(task, *all->model);
+  const std::shared_ptr<const FittedModel> fitted = get(reader);
+  const std::vector<Correction> corrections = near_wells_.find(reader, *fitted, task.selection(), kMostCorrections);
+  if (corrections.size() <= kMostCorrections) give_model(task, fitted->model, corrections);
 }
 
-void MassModels::for_each_tile(StepReader& reader, const pb::QueryTask& task,
+void MassModels::for_each_part(StepReader& reader, pb::QueryTask task,
                                const std::function<void(pb::QueryTask)>& visit) {
-  int tiles = 0;
-  for (std::vector<Box> waiting{kAllSpace}; !waiting.empty();) {
-    const Box box = waiting.back();
-    waiting.pop_back();
-    pb::QueryTask part = task;
-    *part.mutable_selection() = within_box(task.selection(), box);
-    if (!may_select_any(reader, part.selection())) continue;
-    if (++tiles > kMaxTilesInAQuery) refuse_so_much_structure();
-    const std::shared_ptr<const Tile> tile = get(reader, box);
-    if (tile->model) {
-      give_model(part, *tile->model);
-      visit(std::move(part));
-    } else {
-      waiting.insert(waiting.end(), tile->halves.begin(), tile->halves.end());
+  const std::shared_ptr<const FittedModel> fitted = get(reader);
+  std::vector<Correction> corrections = near_wells_.find(reader, *fitted, task.selection(), kMostCorrections);
+  if (corrections.size() > kMostCorrections) {
+    if (const std::optional halves = halves_of(std::exchange(corrections, {}))) {
+      for (const Box& half : *halves) {
+        pb::QueryTask part = task;
+        *part.mutable_selection() = within_box(task.selection(), half);
+        for_each_part(reader, std::move(part), visit);
+      }
+      return;
     }
+    corrections = near_wells_.find(reader, *fitted, task.selection(), SIZE_MAX);
   }
+  give_model(task, fitted->model, std::exchange(corrections, {}));
+  visit(std::move(task));
 }
 
-bool MassModels::sweep() { return memo_.sweep(kRememberedFor); }
+bool MassModels::sweep() {
+  const bool has_patches = near_wells_.sweep();
+  return memo_.sweep(kRememberedFor) || has_patches;
+}
 
 bool lacks_mass_model(const pb::QueryTask& task) {
   const auto lacks = [](const auto& message) { return needs_model(message) && !message.has_mass_model(); };

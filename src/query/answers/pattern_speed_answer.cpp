@@ -14,7 +14,8 @@ namespace {
 
 // The window is taken at the middle of each ring. They are spaced logarithmically, so a pattern that is far smaller
 // than the window still spans many. Within this share of the outer radius, the window is under 2e-9.
-constexpr uint64_t kRings = 512;
+// The angle jumps whenever a particle changes its ring, so even the outermost is under a 350th of the radius wide.
+constexpr uint64_t kRings = 4096;
 constexpr double kInnermost = 1e-5;
 
 // Each is followed by the same moment of the sine.

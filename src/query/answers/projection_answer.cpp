@@ -190,7 +190,7 @@ Answerer ask_projection(Parameters& parameters) {
   const bool grey = parameters.choice("palette", {"colour", "grey"}) == "grey";
   // Sampling (exact=false) is off by default, since a sample adds shot noise. Turn it on for pictures that are only
   // looked at. For 16 million particles it took 2.8 to 5.6 ms of CPU, against 40 to 86 ms. See
-  // journal/cheap-wide-queries.md.
+  // journal/decisions/cheap-wide-queries.md.
   const bool must_be_exact = parameters.choice("exact", {"true", "false"}) == "true";
   if (low && high && *low >= *high) throw HttpError(400, "vmin must be below vmax");
 

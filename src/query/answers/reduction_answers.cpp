@@ -122,7 +122,7 @@ Answerer ask_profile(Parameters& parameters) {
 
   // Off by default, since densities need no velocities. Turn it on to get mean velocities and dispersions from the same
   // scan, which then takes 31 ms for two million particles. The gain was not measured. See
-  // journal/cheap-wide-queries.md.
+  // journal/decisions/cheap-wide-queries.md.
   const bool kinematics = parameters.choice("kinematics", {"false", "true"}) == "true";
   if (kinematics && rings) throw HttpError(400, "kinematics is for shells; for rings, ask for mean=vR,vphi,vz");
   if (kinematics) {

@@ -437,7 +437,7 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::optional<uint64_t> named = parameters.whole("pin", 0, UINT64_MAX);
   // Off by default, since a release must end a pin of any length. A library turns it on for the pins that it takes by
-  // itself. See journal/bugs/python-released-the-users-pin.md.
+  // itself. See journal/bugs/closed/python-released-the-users-pin.md.
   const bool only_if_ending = parameters.whole("if_ending", 0, 1).value_or(0) == 1;
   parameters.finish();
   const Step step = parse_step(request.captures.at("step"));

@@ -1,6 +1,6 @@
 // The shape of a system by radius. Each shell is an ellipsoid that is fitted again and again to the second moments of
 // the particles in it, which is the method S1 of Zemp et al. (2011). Every round is a Binning, in a frame whose axes
-// are stretched so that the shell is a sphere. journal/shapes-bars-and-orbits.md has its cost.
+// are stretched so that the shell is a sphere. journal/decisions/shapes-bars-and-orbits.md has its cost.
 #include <algorithm>
 #include <cmath>
 

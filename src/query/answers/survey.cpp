@@ -9,7 +9,7 @@
 namespace driftwell {
 namespace {
 
-// journal/finding-satellites.md has the measurements behind these.
+// journal/decisions/finding-satellites.md has the measurements behind these.
 
 // A type with no more particles than this, such as black holes, is not sampled, but taken whole.
 constexpr uint64_t kMaxOfRareType = 1000;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/catalog/edits.h"
 #include "query/alerts.h"
 #include "query/digests/digest_log.h"
 #include "query/records.h"
@@ -34,13 +35,22 @@ std::vector<const pb::Run*> stretches_of(const pb::ClusterConfig& config, const 
   return stretches;
 }
 
-Json stretch_json(const pb::Run& run) {
+Json stretch_json(const pb::ClusterConfig& config, const pb::Run& run) {
   Json json{{"run", run.name()},
             {"first_step", run.first_step()},
             {"time", time_of(run, {run.first_step()})},
             {"model", run.model().empty() ? Json() : Json(run.model())},
             {"physics", physics_json(run.physics())}};
-  if (run.has_parent_tally()) json["digest_on_old_grid"] = from_wire(run.parent_tally()).state.hex();
+  if (is_edited(run)) {
+    const pb::Run* parent = find_run(config, run.parent());
+    const RunId source = parent ? run_with_step(config, *parent, {run.first_step()}).id() : 0;
+    json["edit"] = {{"sample_salt", std::to_string(sample_salt(config, source, run.parent_tally().identity()))},
+                    {"digest_before", from_wire(run.parent_tally()).state.hex()},
+                    {"removed", selection_removed_by(run)},
+                    {"added", particles_added_by(run)}};
+  } else if (run.has_parent_tally()) {
+    json["digest_on_old_grid"] = from_wire(run.parent_tally()).state.hex();
+  }
   return json;
 }
 
@@ -94,11 +104,12 @@ std::string encode_record(const pb::ClusterConfig& config, const Histories& hist
   for (const pb::MemberEntry& member : config.members()) software.insert(member.server().software());
   const Units units = units_of(*stretches.back());
   const Json described = run_json(config, histories, run);
-  Json record{{"format", kRecordFormat},
+  const bool has_edits = std::ranges::any_of(stretches, [](const pb::Run* stretch) { return is_edited(*stretch); });
+  Json record{{"format", has_edits ? kRecordFormatWithEdits : kRecordFormat},
               {"name", run.name()},
               {"id", run_id_text(run.id())},
               {"software", software},
-              {"n", (history.empty() ? run.initial() : history.newest().tally()).count()},
+              {"n", particles_of(config, histories, *stretches.back())},
               {"units", units_json(units)},
               {"stretches", Json::array()},
               {"digests", Json::array()}};
@@ -109,7 +120,7 @@ std::string encode_record(const pb::ClusterConfig& config, const Histories& hist
     record["accuracy_warnings"] = warnings;
   }
   for (size_t i = 0; i < stretches.size(); ++i) {
-    record["stretches"].push_back(stretch_json(*stretches[i]));
+    record["stretches"].push_back(stretch_json(config, *stretches[i]));
     if (units_of(*stretches[i]) != units) record["stretches"].back()["units"] = units_json(units_of(*stretches[i]));
   }
 

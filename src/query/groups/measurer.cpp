@@ -115,8 +115,15 @@ Sample Measurer::draw_candidates(const Measurement& measurement, const std::opti
 
 Remnant Measurer::unbind_in(const Measurement& measurement, const std::optional<Ball>& ball) {
   Sample candidates = draw_candidates(measurement, ball);
+  const Support support = [&](const Vector& place) {
+    double potential = 0;
+    for (const System* system : measurement.embedded)
+      potential += system->well.potential_at(distance(place, system->well.middle().position));
+    return potential;
+  };
   const BoundSystem bound =
-      driftwell::unbind(now_.physics(), candidates.particles, measurement.hint, runner_of(now_.reader()));
+      driftwell::unbind(now_.physics(), candidates.particles, measurement.hint, runner_of(now_.reader()),
+                        measurement.embedded.empty() ? nullptr : support);
   return {candidates.where(candidates.among(bound.members)), bound.nucleus, bound.frame, std::move(candidates)};
 }
 

@@ -38,6 +38,7 @@ struct Measurement {
   size_t own_source = 0;
   SourceSet sources;                    // With that one.
   std::vector<const System*> excluded;  // Their members are no candidates.
+  std::vector<const System*> embedded;  // Those of them whose gravity helps to hold the system.
   Hint hint;
   std::optional<Ball> ball;  // No other particle can be a member.
   uint64_t count = 0;        // About so many are sampled.

@@ -84,29 +84,22 @@ class Tracker {
     for (size_t index = 0; index < origins_.size(); ++index) {
       const Origin& origin = origins_[index];
       if (const auto known = alone.find(origin.source); known != alone.end())
-        tracks_[index].results.push_back({{{origin.source}}, std::move(known->second), origin.source_mass});
+        tracks_[index].results.push_back({{{origin.source}}, std::move(known->second)});
     }
     std::vector<size_t> order(origins_.size());
     std::iota(order.begin(), order.end(), 0);
     const std::vector<Outcome> by_sources = pass(order);
-    const auto sorted = [&](std::span<const Rivals> swapped) {
-      std::vector<std::pair<double, bool>> keys;
-      for (const Outcome& outcome : by_sources) keys.emplace_back(outcome.mass(), false);
-      for (const auto& [host, satellite] : swapped)
-        keys[satellite] = std::max(keys[satellite], {by_sources[host].mass(), true});
-      std::vector<size_t> by_masses = order;
-      std::ranges::stable_sort(by_masses, {}, [&](size_t index) { return keys[index]; });
-      return by_masses;
-    };
-    std::vector<Rivals> rivals = rivals_in(by_sources);
-    std::vector<Outcome> outcomes = pass(sorted(rivals));
-    const auto has_lost = [&](const Rivals& pair) {
-      return outcomes[pair.satellite].mass() <= by_sources[pair.host].mass();
-    };
-    if (std::erase_if(rivals, has_lost) > 0) outcomes = pass(sorted(rivals));
+    std::vector<double> masses(by_sources.size());
+    for (const size_t index : order) {
+      const auto& [group, heir, has_merged] = by_sources[index];
+      if (!group) continue;
+      masses[index] = std::max(masses[index], group->mass);
+      if (heir && is_embedded(index, group->system, *heir)) masses[*heir] = std::max(masses[*heir], masses[index]);
+    }
+    std::ranges::stable_sort(order, {}, [&](size_t index) { return masses[index]; });
 
     std::vector<Fate> fates;
-    for (const auto& [group, offered_mass, heir, has_merged] : outcomes)
+    for (const auto& [group, heir, has_merged] : pass(order))
       fates.push_back({group ? std::optional(std::move(*group)) : std::nullopt, has_merged, heir});
     return fates;
   }
@@ -123,11 +116,11 @@ class Tracker {
   struct Result {
     Offer offer;
     std::optional<Group> group;
-    double offered_mass = 0;  // Without the satellites.
   };
 
   struct Track {
-    Core core;                  // Of the particles that were its core.
+    std::vector<Body> bodies;   // The particles that were its core.
+    Core core;                  // Of those.
     Phase middle;               // Of those among them that have stayed together.
     std::list<Result> results;  // No offer is measured twice.
   };
@@ -135,35 +128,9 @@ class Tracker {
   // What a pass makes of an origin.
   struct Outcome {
     Group* group = nullptr;  // Null if it has dissolved or merged.
-    double offered_mass = 0;
     std::optional<size_t> heir;
     bool has_merged = false;
-
-    double mass() const { return group ? group->mass : 0; }
   };
-
-  struct Rivals {
-    size_t host = 0;
-    size_t satellite = 0;
-  };
-
-  // Each host that has been torn up, with its heaviest satellite, if that could outweigh it with what it has lost.
-  // A satellite in a living core would win by chance, since it binds the host's particles and has its own as well.
-  std::vector<Rivals> rivals_in(std::span<const Outcome> outcomes) const {
-    std::map<size_t, size_t> heaviest;
-    for (size_t index = 0; index < outcomes.size(); ++index) {
-      if (!outcomes[index].group || !outcomes[index].heir) continue;
-      size_t& satellite = heaviest.try_emplace(*outcomes[index].heir, index).first->second;
-      if (outcomes[index].mass() > outcomes[satellite].mass()) satellite = index;
-    }
-    std::vector<Rivals> rivals;
-    for (const auto& [host, satellite] : heaviest) {
-      const double lost = outcomes[host].offered_mass - outcomes[host].mass();
-      if (outcomes[host].group && !has_a_core(host) && outcomes[satellite].mass() + lost > outcomes[host].mass())
-        rivals.push_back({host, satellite});
-    }
-    return rivals;
-  }
 
   // Each origin offers what it loses to one that comes later in the order.
   std::vector<Outcome> pass(std::span<const size_t> order) {
@@ -181,7 +148,10 @@ class Tracker {
       outcome.heir = merger_of(index, heavier, group ? group->system.core : track.core);
       outcome.has_merged = outcome.heir.has_value();
       if (!outcome.has_merged) {
-        outcome = {group, result.offered_mass, host_of(heavier, group ? group->place.middle : track.core.middle)};
+        const auto around = std::ranges::find_if(
+            heavier, [&](size_t other) { return group && is_embedded(index, group->system, other); });
+        outcome = {group, around != heavier.end() ? *around
+                                                  : host_of(heavier, group ? group->place.middle : track.core.middle)};
         if (group) offer.satellites.emplace(index, &group->system);
       }
       if (!outcome.heir) continue;
@@ -200,10 +170,27 @@ class Tracker {
                             .sources = offer.sources,
                             .hint = {track.middle.position, track.middle.velocity},
                             .count = kSampleOfAGroup};
-    for (const auto& [origin, system] : offer.satellites) measurement.excluded.push_back(system);
-    const Remnant remnant = measurer_.unbind(measurement);
-    return track.results.emplace_back(
-        Result{offer, group_from(measurer_, now_.reader(), measurement, remnant), remnant.source_mass});
+    std::vector<const System*> embedded;
+    for (const auto& [origin, system] : offer.satellites) {
+      measurement.excluded.push_back(system);
+      if (is_embedded(origin, *system, index)) embedded.push_back(system);
+    }
+    Remnant remnant = measurer_.unbind(measurement);
+    const auto unbind_again = [&] {
+      Remnant other = measurer_.unbind(measurement);
+      if (mass_of(other.members.particles) > mass_of(remnant.members.particles)) remnant = std::move(other);
+    };
+    const auto outweighs = [&](const System* one) { return one->outline.mass > mass_of(remnant.members.particles); };
+    if (std::ranges::any_of(embedded, outweighs) || (!embedded.empty() && !has_a_core(index))) {
+      measurement.embedded = embedded;
+      unbind_again();
+      // The host's own core may have been scattered, while its envelope still surrounds the satellite.
+      for (const System* satellite : embedded) {
+        measurement.hint = {satellite->well.middle().position, satellite->well.middle().velocity};
+        if (outweighs(satellite)) unbind_again();
+      }
+    }
+    return track.results.emplace_back(Result{offer, group_from(measurer_, now_.reader(), measurement, remnant)});
   }
 
   void locate_cores() {
@@ -217,7 +204,7 @@ class Tracker {
         std::vector<Body> bodies;
         for (const uint64_t id : origins_[index].core_ids)
           bodies.push_back(body_of(now_.physics(), found, std::ranges::lower_bound(ids, id) - ids.begin()));
-        tracks_[index] = {core_of(bodies), middle_of_remaining(bodies)};
+        tracks_[index] = {bodies, core_of(bodies), middle_of_remaining(bodies)};
       }
     });
   }
@@ -226,15 +213,40 @@ class Tracker {
     return tracks_[index].core.radius < units_.length * origins_[index].half_mass_radius;
   }
 
-  // Such a satellite swings through the wider core for ages, so whether the two coincide in one step is chance. This
-  // goes by what changes slowly or never.
-  bool is_a_nucleus_in(size_t satellite, size_t host) const {
-    constexpr double kDenser = 4, kSharper = 1.5;
+  // Of the potential that an origin would make there, if it were as in the reference step.
+  double depth_at(const Vector& place, size_t index) const {
+    return now_.physics().G * units_.mass * origins_[index].bound_mass / softened_distance(place, index);
+  }
+
+  double softened_distance(const Vector& place, size_t index) const {
+    return distance(place, tracks_[index].middle.position) + units_.length * origins_[index].half_mass_radius;
+  }
+
+  bool is_bound_to(const Phase& place, size_t index) const {
+    return squared_distance(place.velocity, tracks_[index].middle.velocity) < 2 * depth_at(place.position, index);
+  }
+
+  // In the reference step.
+  bool is_far_denser(size_t satellite, size_t host) const {
+    constexpr double kDenser = 4;
     const auto density = [](const Origin& origin) {
       return origin.bound_mass / (origin.half_mass_radius * origin.half_mass_radius * origin.half_mass_radius);
     };
-    const Origin &lighter = origins_[satellite], &heavier = origins_[host];
-    return density(lighter) > kDenser * density(heavier) && !coincide(lighter.core, heavier.core) &&
+    return density(origins_[satellite]) > kDenser * density(origins_[host]);
+  }
+
+  // Whether a satellite binds any of the particles that were the host's core, and is not its like. Like galaxies do
+  // that to each other while they merge.
+  bool is_embedded(size_t satellite, const System& system, size_t host) const {
+    return origins_[host].bound_mass > 0 && (is_far_denser(satellite, host) || !has_a_core(host)) &&
+           std::ranges::any_of(tracks_[host].bodies, [&](const Body& body) { return system.well.holds(body); });
+  }
+
+  // Such a satellite swings through the wider core for ages, so whether the two coincide in one step is chance. This
+  // goes by what changes slowly or never.
+  bool is_a_nucleus_in(size_t satellite, size_t host) const {
+    constexpr double kSharper = 1.5;
+    return is_far_denser(satellite, host) && !coincide(origins_[satellite].core, origins_[host].core) &&
            kSharper * tracks_[satellite].core.radius < tracks_[host].core.radius;
   }
 
@@ -252,19 +264,14 @@ class Tracker {
   std::optional<size_t> host_of(std::span<const size_t> heavier, const Phase& place) const {
     std::optional<size_t> deepest, strongest;
     double greatest_depth = 0, greatest_tide = 0;
-    bool is_bound = false;
     for (const size_t other : heavier) {
-      const Origin& origin = origins_[other];
-      if (origin.bound_mass == 0) continue;
-      const Phase& middle = tracks_[other].middle;
-      const double apart = distance(place.position, middle.position) + units_.length * origin.half_mass_radius;
-      const double depth = now_.physics().G * units_.mass * origin.bound_mass / apart, tide = depth / (apart * apart);
+      if (origins_[other].bound_mass == 0) continue;
+      const double apart = softened_distance(place.position, other);
+      const double depth = depth_at(place.position, other), tide = depth / (apart * apart);
       if (depth > greatest_depth) std::tie(greatest_depth, deepest) = std::pair(depth, other);
-      if (tide <= greatest_tide) continue;
-      std::tie(greatest_tide, strongest) = std::pair(tide, other);
-      is_bound = squared_distance(place.velocity, middle.velocity) < 2 * depth;
+      if (tide > greatest_tide) std::tie(greatest_tide, strongest) = std::pair(tide, other);
     }
-    if (!is_bound) return deepest;
+    if (!strongest || !is_bound_to(place, *strongest)) return deepest;
     // Nothing orbits a satellite from further away than halfway to that one's host.
     const Vector& satellite = tracks_[*strongest].middle.position;
     const bool is_near =

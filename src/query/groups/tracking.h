@@ -1,4 +1,4 @@
-// Follows the systems of a reference step into any other step. journal/tracked-systems.md says why it does so.
+// Follows the systems of a reference step into any other step. journal/decisions/tracked-systems.md says why.
 //
 //  1. Each system has a source (sources.h), and a core of the particles that were most bound in the reference step.
 //  2. Those particles show where it is now.
@@ -7,8 +7,11 @@
 //     there. What that host leaves goes on to its own. So nothing ever passes from a host to its satellite.
 //  4. A system whose core coincides with a heavier one's, or has sunk to an orbit within it, has merged with it, and
 //     offers it all that it has. But a far denser satellite stays a system, as a nucleus, for as long as it is sharp.
-//  5. Stripping changes which is the heavier. So 3 and 4 are repeated in the order of the masses that they gave. A
-//     satellite also takes the place of a host whose core has dispersed, if it holds more there than the host did.
+//  5. Stripping changes which is the heavier. So 3 and 4 are repeated in the order of the masses that they gave.
+//  6. A far denser satellite that binds any of its host's core is embedded, and stays the satellite whatever they
+//  weigh.
+//     If the host by itself holds less than it, or has lost its core, the satellite's gravity helps to hold the host.
+//     So what the two bind together is the host's, in every step.
 //
 // A catalogue depends on its own step and the reference step alone, and not on the servers or the slices.
 #pragma once

@@ -331,7 +331,8 @@ uint64_t* Binner::summed_words() {
 }
 
 bool Binner::needs(ColumnGroup group) const {
-  return group == ColumnGroup::positions || (group == ColumnGroup::velocities && needs_velocities_);
+  return group == ColumnGroup::positions || (group == ColumnGroup::velocities && needs_velocities_) ||
+         (group == ColumnGroup::ids && columns_.frame().mass_model != nullptr);
 }
 
 // The same arithmetic as for a particle, on the box's extremes. Empty if the box does not bound the axis's quantity.

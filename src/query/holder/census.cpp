@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 namespace driftwell {
 namespace {
@@ -50,18 +51,27 @@ unsigned octant_of(const Corner& position, int bit) {
 
 uint64_t whole(double value) { return static_cast<uint64_t>(static_cast<int64_t>(value)); }
 
-void split_cell(std::span<Corner> positions, int bit, size_t most_in_leaf, double least_width, Bytes& tree) {
+// `spare` has room for the positions.
+void split_cell(std::span<Corner> positions, std::span<Corner> spare, int bit, size_t most_in_leaf, double least_width,
+                Bytes& tree) {
   const size_t place = tree.size();
   tree.push_back(0);
   if (bit == 0 || std::ldexp(1, bit - 1) < least_width) return;
+  std::array<size_t, 8> counts{};
+  for (const Corner& position : positions) ++counts[octant_of(position, bit)];
+  if (std::ranges::max(counts) < positions.size()) {
+    std::array<size_t, 8> next{};
+    std::exclusive_scan(counts.begin(), counts.end(), next.begin(), size_t{0});
+    for (const Corner& position : positions) spare[next[octant_of(position, bit)]++] = position;
+    std::copy_n(spare.begin(), positions.size(), positions.begin());
+  }
   unsigned split_children = 0;
   for (unsigned octant = 0; octant < 8; ++octant) {
-    const auto is_inside = [&](const Corner& each) { return octant_of(each, bit) == octant; };
-    const std::span<Corner> inside(positions.begin(), std::partition(positions.begin(), positions.end(), is_inside));
+    const std::span<Corner> inside = positions.first(counts[octant]);
     positions = positions.subspan(inside.size());
     if (inside.size() <= most_in_leaf) continue;
     split_children |= 1U << octant;
-    split_cell(inside, bit - 1, most_in_leaf, least_width, tree);
+    split_cell(inside, spare, bit - 1, most_in_leaf, least_width, tree);
   }
   tree[place] = static_cast<char>(split_children);
 }
@@ -118,12 +128,12 @@ Bytes CensusTree::refined(std::span<const Zoom> zooms) const {
 }
 
 Bytes plan_census(const Particles& sample, size_t most_in_leaf, double least_width) {
-  std::vector<Corner> positions(sample.size());
+  std::vector<Corner> positions(sample.size()), spare(sample.size());
   for (size_t i = 0; i < sample.size(); ++i) positions[i] = CensusTree::corner_of(sample, i);
   // Thousands of tiny clumps would each need a long chain of cells. Wider leaves still tell such clumps apart.
   for (least_width = std::max(least_width, 1.0);; least_width *= 4) {
     Bytes tree;
-    split_cell(positions, kTopBit, most_in_leaf, least_width, tree);
+    split_cell(positions, spare, kTopBit, most_in_leaf, least_width, tree);
     if (tree.size() <= kMaxSplitCells) return tree;
   }
 }

@@ -175,6 +175,12 @@ void QuantityColumns::compute_potential() {
   if (!potential_) potential_ = std::make_unique<SmoothPotential>(*frame_.mass_model);
   double* out = start_column(pb::QUANTITY_POTENTIAL);
   potential_->evaluate(*particles_, indices_, out);
+  const auto& ids = frame_.mass_model->corrected_ids();
+  for (size_t i = 0; i < size() && !ids.empty(); ++i) {
+    const uint64_t id = particles_->id[indices_[i]];
+    if (const auto found = std::lower_bound(ids.begin(), ids.end(), id); found != ids.end() && *found == id)
+      out[i] += frame_.mass_model->corrections(static_cast<int>(found - ids.begin()));
+  }
   const Physics& physics = potential_->physics();
   if (physics.external.empty()) return;
   for (size_t i = 0; i < size(); ++i) out[i] += external_force(physics, *particles_, indices_[i]).potential;

@@ -92,6 +92,7 @@ class ScanTest : public testing::Test {
 
 TEST_F(ScanTest, APickTakesExactlyTheSelectedParticlesEvenInPieces) {
   for (int trial = 0; trial < 100; ++trial) {
+    slice->allow_table(trial >= 100 / 2);
     const pb::Selection selection = random_selection();
     const Selector selector(selection, grid);
     Particles expected;

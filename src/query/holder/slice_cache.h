@@ -5,10 +5,16 @@
 // exists only in memory costs far more to make again than blocks do, so such slices may keep up to half. For the same
 // reason, the logs through which IDs are followed may keep up to a third.
 //
+// A track asks the slices of all kept steps in turn, so if their tables of IDs pushed each other out, each would be
+// made for a single lookup. So a slice gets a table only at its second lookup, and only while the indexes that are
+// planned take at most half of the memory. Beyond that, it takes the place of the table that has been idle longest, if
+// it has been looked up four times since that one was (journal/decisions/tables-of-ids.md).
+//
 // To write a sorted slice costs less than to rebuild it once. So a new one is *reserved*: it is freed last, and
 // `make_room` has it written first if visitors may still need it.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 
@@ -71,6 +77,7 @@ class SliceCache {
     std::shared_ptr<ServedSlice> slice;
     Instant used{};
     Instant scanned{};
+    std::array<Instant, 4> looked_up{};  // The last times, the newest first.
     bool is_reserved = false;
     bool is_leaving = false;
     uint64_t bytes = 0;  // When it was last put.
@@ -81,6 +88,9 @@ class SliceCache {
   };
 
   bool is_empty() const { return entries_.empty() && logs_.empty() && cursors_.empty(); }
+  void note_lookup(Entry& entry);
+  // Returns false if every table has been looked up since then.
+  bool take_away_table_idle_since(Instant moment);
   // Returns false if the slices fit already.
   bool free_one();
   uint64_t log_bytes() const;
@@ -94,6 +104,8 @@ class SliceCache {
   const uint64_t most_bytes_;
   uint64_t max_bytes_ = most_bytes_;  // What the account allows of that.
   uint64_t counted_bytes_ = 0;        // What `free_one` last found, and the growth that `put` has seen since.
+  uint64_t planned_index_bytes_ = 0;  // What `free_one` last found, and what `put` has allowed since.
+  Instant tables_looked_up_since_{};  // No table has been idle for longer.
   bool follows_account_ = false;
   const std::function<bool(const Version&)> is_pinned_;
   std::map<SliceKey, Entry> entries_;

@@ -13,8 +13,8 @@ namespace driftwell {
 
 class ServedSlice;
 
-// Packed, it takes half a byte of memory for each particle of the slice. journal/cheap-wide-queries.md compares it with
-// summaries.
+// Packed, it takes half a byte of memory for each particle of the slice. journal/decisions/cheap-wide-queries.md
+// compares it with summaries.
 constexpr double kFixedSampleShare = 1.0 / 64;
 
 // The salt differs between sets of particles, but not between the steps of a run or its branches. Without it, a run

@@ -59,6 +59,7 @@ Real depth(Real x, Real y, Real z, Real squared_core, Real inverse_support, cons
 SmoothPotential::SmoothPotential(const pb::MassModel& model, double opening)
     : physics_(from_wire(model.physics())), opening_(opening) {
   if (model.families_size() > kTypes) throw DataError("a model of the mass has too many families");
+  if (model.corrections_size() != model.corrected_ids_size()) throw DataError("a model of the mass is malformed");
   for (const pb::MassModel::Family& given : model.families()) {
     Family& family = families_.emplace_back(given.tree());
     const int count = given.leaves_size(), first_type = std::countr_zero(given.types());

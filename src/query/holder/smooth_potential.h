@@ -1,6 +1,6 @@
 // The potential of a pb::MassModel, in which each leaf of a census is a round cloud with that leaf's mass, centre and
 // radius. A particle's value depends on the model and on that particle alone, so neither the slices nor the CPU can
-// show in its bits. journal/energy-and-the-sky.md has its errors and its cost.
+// show in its bits. journal/decisions/energy-and-the-sky.md has its errors and its cost.
 #pragma once
 
 #include <deque>
@@ -16,6 +16,8 @@ class SmoothPotential {
  public:
   // Keeps the quadrupoles' error below that of the smoothing.
   static constexpr double kUsualOpening = 0.6;
+  // Good enough to judge an error by.
+  static constexpr double kRoughOpening = 1;
 
   // A cell acts as a whole if its size is less than `opening` times its distance, and up to the usual opening only if
   // it is smooth enough. Throws DataError on nonsense.
@@ -23,8 +25,8 @@ class SmoothPotential {
 
   const Physics& physics() const { return physics_; }
 
-  // Writes one value for each index, in the user's units. Each leaves out the particle's own mass, and any external
-  // potentials. It is fastest for particles that lie close together.
+  // Writes one value for each index, in the user's units. Each leaves out the particle's own mass, any external
+  // potentials and the model's corrections. It is fastest for particles that lie close together.
   void evaluate(const Particles& particles, IndexSpan indices, double* out);
 
  private:

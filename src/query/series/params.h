@@ -1,4 +1,4 @@
-// The limits and the timing of series. journal/series-through-time.md says where they came from.
+// The limits and the timing of series. journal/decisions/series-through-time.md says where they came from.
 #pragma once
 
 #include "env/runtime.h"

@@ -4,7 +4,7 @@ import contextlib
 import shutil
 import time
 
-from faults.catalogue import decay, stragglers
+from faults.catalogue import decay, recoveries, stragglers
 from faults.catalogue.crashes import kill_leader, survive
 from faults.catalogue.network import CUT_OFF_S
 from faults.machines import Machine, copy_folder
@@ -12,6 +12,7 @@ from faults.sickness import hung_thread
 
 HOUR_S, YEAR_S = 3600, 365 * 86400
 SICK_S = 8  # Long enough for the others to give the server work again, if they wrongly think it sound.
+LONG_ABSENCE_S = 90
 
 
 def overlap(stage):
@@ -137,6 +138,25 @@ def black_out_with_old_machines_in_several_labs(stage):
     stage.start(others)
     time.sleep(2 * CUT_OFF_S)
     witness.start()
+
+
+def black_out_with_old_machines_and_one_away(stage):
+    """A bare majority commits some steps. After an outage one of it stays away, and all but one other are restored from
+    backups. The rest may go on or wait, but must keep those steps."""
+    absent = stage.leader()
+    witness, *others = stage.random.sample(stage.others([absent]), len(stage.machines) - 1)
+    old, laggards = others[:len(stage.machines) // 2 - 1], others[len(stage.machines) // 2 - 1:]
+    stage.note("victims", names=old, laggards=laggards, witness=witness, absent=absent)
+    with machine_backups(stage, old) as restore:
+        for laggard in laggards:
+            laggard.cut_power()
+            stage.expect_progress([witness, absent])
+        stage.black_out()
+        for machine in old:
+            restore(machine)
+    stage.start([*others, witness])
+    time.sleep(LONG_ABSENCE_S)
+    absent.start()
 
 
 def return_on_old_machines_in_two_labs(stage):
@@ -296,5 +316,7 @@ RARE_GROUPS = {
     "rot": [decay.rot_slices, decay.rot_caches],
     "errors": [decay.fail_syncs, decay.fail_writes, decay.fail_reads, decay.fail_renames_and_deletions],
     "stragglers": [stragglers.kill_beside_a_straggler, stragglers.pause_beside_a_straggler],
+    "recoveries": recoveries.FAULTS,
+    "absences": [black_out_with_old_machines_and_one_away],
 }
 NEED_SHIMS = {fault for group in ("hangs", "sectors", "clocks") for fault in RARE_GROUPS[group]}

@@ -8,7 +8,9 @@ namespace driftwell::sim {
 namespace {
 
 constexpr size_t kParticlesPerServer = 256;
-constexpr double kBareStepS = 0.36;
+constexpr double kBareStepS = 180e-9;  // For each particle.
+constexpr double kUsualFaultEveryS = 35;
+constexpr Duration kLongestHandoverOfAGuest = 18s;  // As in app/server.cpp.
 
 // For each particle, as measured on one-core virtual machines.
 constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9, kHotLoadS = 45e-9;
@@ -16,7 +18,11 @@ constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9, kHotLoa
 constexpr double kChangesInAUsualLog = 48, kLoadBaseS = 200e-9;
 
 Options simulation_options(const DayOptions& options) {
-  return {.servers = options.servers, .particles = kParticlesPerServer * options.servers, .calm = true, .day = true};
+  return {.servers = options.servers,
+          .particles = kParticlesPerServer * options.servers,
+          .real_particles_per_server = options.particles_per_server,
+          .calm = true,
+          .day = true};
 }
 
 }  // namespace
@@ -30,6 +36,7 @@ Day::Day(const DayOptions& options)
       operator_(world_, referee_),
       timetable_(timeline_, options.print_steps) {
   ModelledWorld& model = modelled_world() = {.servers = options.servers,
+                                             .force_cost = options.force_cost,
                                              .particle_weight = static_cast<double>(world_.scenario.particle_weight),
                                              .on_kick = std::bind_front(&Day::take_kick, this)};
   const Particles& particles = world_.scenario.job.initial;
@@ -37,14 +44,9 @@ Day::Day(const DayOptions& options)
     model.keys.push_back(key_of(particles.get(i).position, particles.id[i]));
   std::sort(model.keys.begin(), model.keys.end());
 
-  std::map<ServerId, Core*> cores;
-  for (Host& host : world_.hosts) {
-    host.core = std::make_unique<Core>(timeline_);
-    host.core->has_old_scheduler = options.old_scheduler;
-    cores[host.id] = host.core.get();
-  }
-  world_.fabric.handling_time = [cores](ServerId server, Lane lane, const Packet& packet) {
-    return cores.at(server)->carry(lane, modelled_size(lane, packet));
+  for (Host& host : world_.hosts) give_a_core(host);
+  world_.fabric.handling_time = [this](ServerId server, Lane lane, const Packet& packet) {
+    return cores_.at(server)->carry(lane, modelled_size(lane, packet));
   };
   world_.on_start = [this, referee = world_.on_start](Host& host) {
     if (referee) referee(host);
@@ -52,24 +54,58 @@ Day::Day(const DayOptions& options)
   };
   world_.on_plan = std::bind_front(&Day::take_plan, this);
   world_.on_view = [this, referee = world_.on_view](Host& host, const PoolView& view) {
-    referee(host, view);
+    host.core->upkeep.loop_s -= Core::measure([&] { referee(host, view); });
     timetable_.shown({referee_.shown()});
   };
+}
+
+void Day::give_a_core(Host& host) {
+  host.core = std::make_unique<Core>(timeline_);
+  host.core->has_old_scheduler = options_.old_scheduler;
+  cores_[host.id] = host.core.get();
+}
+
+void Day::lend_a_guest() {
+  pb::Server server = world_.scenario.servers[world_.hosts.size() % options_.servers];
+  server.set_name(fmt::format("guest{}", world_.hosts.size() - options_.servers));
+  server.set_address(server.name() + ":7400");
+  server.set_machine(server.name());
+  server.set_is_guest(true);
+  Host& guest = *guests_.emplace_back(&world_.hosts.emplace_back(world_, server));
+  give_a_core(guest);
+  guest.start();
+}
+
+void Day::exchange_guests() {
+  timeline_.after(times(options_.guest_every_s, 1s), [this] { exchange_guests(); });
+  for (size_t i = 0; i < options_.guests_at_once; ++i) {
+    fmt::print("{:8.1f} * {} gets SIGTERM, and another guest starts\n", seconds(now()), guests_.front()->name());
+    guests_.front()->leave_within(kLongestHandoverOfAGuest);
+    guests_.pop_front();
+    lend_a_guest();
+  }
 }
 
 size_t Day::play() {
   double mean_speed = options_.slow_from_start ? mix_speeds() : 1;
   if (options_.wander) wander();
   operator_.found_pool();
+  for (size_t i = 0; i < options_.guests; ++i)
+    timeline_.after(world_.scenario.start_up + 5s, [this] { lend_a_guest(); });
   timeline_.run(world_.scenario.submit_after);
   if (options_.pause_s > 0) timeline_.after(times(options_.pause_at_s, 1s), [this] { pause_once(); });
   if (options_.dead_links_at_s > 0) timeline_.after(times(options_.dead_links_at_s, 1s), [this] { cut_links(); });
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
   uncaused += pass("In a calm pool", options_.calm_s, mean_speed);
-  if (!options_.slow_from_start) mean_speed = mix_speeds();
+  if (!options_.slow_from_start && !options_.even_speeds) mean_speed = mix_speeds();
   uncaused += pass("With mixed speeds", options_.slowdown_s, mean_speed);
-  for (Host& host : world_.hosts) send_queries(host);
-  timeline_.after(plan_.between(0s, 35s), [this] { strike(); });
+  for (Host& host : world_.hosts) {
+    if (!options_.no_queries) send_queries(host);
+  }
+  const Duration between_faults = times(options_.fault_every_s.value_or(kUsualFaultEveryS), 1s);
+  if (between_faults > Duration{}) timeline_.after(plan_.between(Duration{}, between_faults), [this] { strike(); });
+  if (options_.guest_every_s > 0 && options_.guests > 0)
+    timeline_.after(times(options_.guest_every_s / 2, 1s), [this] { exchange_guests(); });
   return uncaused + pass("The working day", options_.day_s, mean_speed);
 }
 
@@ -78,10 +114,23 @@ size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
   const Instant from = timeline_.now();
   const uint64_t first_step = referee_.shown();
   traffic_.forget();
+  for (Host& host : world_.hosts) host.core->upkeep = {};
   timeline_.run(std::chrono::seconds(span_s));
-  const size_t uncaused = timetable_.summarize(name, from, kBareStepS / mean_speed);
+  const double ideal_step_s = kBareStepS * static_cast<double>(options_.particles_per_server) / mean_speed;
+  const size_t uncaused = timetable_.summarize(name, from, ideal_step_s);
   traffic_.summarize(referee_.shown() - first_step);
+  print_upkeep(span_s);
   return uncaused;
+}
+
+void Day::print_upkeep(int span_s) const {
+  const auto print = [&](std::string_view who, const auto& rank) {
+    const Core::Upkeep& upkeep = std::ranges::max_element(world_.hosts, {}, rank)->core->upkeep;
+    fmt::print("  {:33} {:.1f}% of a core for packets; on this computer {:.1f}% in its loop and {:.1f}% for plans\n",
+               who, 100 * upkeep.packets_s / span_s, 100 * upkeep.loop_s / span_s, 100 * upkeep.planning_s / span_s);
+  };
+  print("the server that led longest", [](const Host& host) { return host.core->upkeep.planning_s; });
+  print("the one with most traffic", [](const Host& host) { return host.core->upkeep.packets_s; });
 }
 
 // The force pass charges for itself. This adds what it costs to get slices into memory.
@@ -147,7 +196,7 @@ double Day::mix_speeds() {
   return sum / static_cast<double>(speeds.size());
 }
 
-// journal/parts-of-the-day.md has the fit.
+// journal/trials/parts-of-the-day.md has the fit.
 void Day::wander() {
   for (Host& host : world_.hosts) {
     balance::HostLoad& load = host_loads_[host.id];
@@ -219,8 +268,10 @@ void Day::pause_once() {
 
 void Day::strike() {
   constexpr int kSlowDisk = 40;  // A write then takes a third of a second on average.
-  timeline_.after(plan_.between(17500ms, 52500ms), [this] { strike(); });
-  Host& host = world_.hosts[plan_.below(world_.hosts.size())];
+  constexpr size_t kStoppingFaults = 3;
+  const double every_s = options_.fault_every_s.value_or(kUsualFaultEveryS);
+  timeline_.after(plan_.between(times(every_s / 2, 1s), times(1.5 * every_s, 1s)), [this] { strike(); });
+  Host& host = world_.hosts[plan_.below(options_.servers)];
   if (!struck_.insert(host.id).second) return;
   const double speed = host.core->speed;
   const double slow_speed = std::min(speed, 0.1 + 0.4 * plan_.fraction());
@@ -236,8 +287,10 @@ void Day::strike() {
       {fmt::format("slows to {:.2f}", slow_speed), [&] { host.core->speed = slow_speed; },
        [&host, speed] { host.core->speed = speed; }},
       {"has a slow disk", [&] { host.slow_down(Queue::store, kSlowDisk); }, [&] { host.slow_down(Queue::store, 1); }}};
-  const Fault& fault = plan_.among(faults);
-  const Duration lasting = &fault == faults.data() ? plan_.between(1s, 60s) : plan_.between(20s, 150s);
+  const Fault& fault = options_.fault_every_s ? faults[plan_.below(kStoppingFaults)] : plan_.among(faults);
+  // About as many servers are away at any rate of faults.
+  const Duration lasting = times(std::min(every_s / kUsualFaultEveryS, 1.0),
+                                 &fault == faults.data() ? plan_.between(1s, 60s) : plan_.between(20s, 150s));
   fmt::print("{:8.1f} * {}, of speed {}, {} for {:.0f} s\n", seconds(now()), host.name(), speed, fault.name,
              seconds(lasting));
   timetable_.fault();

@@ -19,6 +19,7 @@ enum class DeadLinks {
 struct DayOptions {
   uint64_t seed = 1;
   size_t servers = 270;
+  uint64_t particles_per_server = 2'000'000;
   int healthy_s = 30;
   int calm_s = 0;
   int slowdown_s = 60;
@@ -28,6 +29,14 @@ struct DayOptions {
   bool wander = false;           // Speeds wander as those of virtual machines on shared hosts do.
   bool long_logs = false;        // Loading a slice costs as much early in a run as was measured later in one.
   bool print_steps = false;
+  bool no_queries = false;
+  bool even_speeds = false;  // No server slows down for good.
+  double force_cost = 1;     // Walks cost this many times the usual, which makes the steps long.
+  // Without it the faults are those of the real day. With it each stops a server, and with 0 there are none.
+  std::optional<double> fault_every_s;
+  size_t guests = 0;         // They join before the run is submitted.
+  double guest_every_s = 0;  // In the working day, the oldest guests get SIGTERM this often, and as many new ones join.
+  size_t guests_at_once = 1;
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;
   double dead_links_at_s = 0;  // From the submission. A server then loses its links to those that back up its slices.
@@ -58,11 +67,15 @@ class Day {
   double mix_speeds();
   void wander();
   void send_queries(Host& host);
+  void give_a_core(Host& host);
+  void lend_a_guest();
+  void exchange_guests();
   void strike();
   Host& full_speed_follower();
   void pause_once();
   Fabric::Cut choose_dead_links();
   void cut_links();
+  void print_upkeep(int span_s) const;
   size_t pass(const std::string& name, int span_s, double mean_speed);
 
   const DayOptions options_;
@@ -76,6 +89,8 @@ class Day {
   Traffic traffic_{timeline_, world_.fabric};
   std::map<ServerId, Duties> duties_;
   std::set<ServerId> struck_;
+  std::map<ServerId, Core*> cores_;
+  std::deque<Host*> guests_;  // The oldest first.
   std::mt19937_64 wander_random_{options_.seed};
   std::map<ServerId, balance::HostLoad> host_loads_;
 };

@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed);
   app.add_option("--servers", options.servers)->check(CLI::Range(8, 4000));
+  app.add_option("--particles-per-server", options.particles_per_server)->check(CLI::Range(100'000, 100'000'000));
   app.add_option("--healthy", options.healthy_s, "Seconds from the submission until half the servers slow down");
   app.add_option("--calm", options.calm_s, "More such seconds, whose figures are printed apart");
   app.add_option("--slowdown", options.slowdown_s, "Seconds from then until the researchers and the faults come");
@@ -51,6 +52,16 @@ int main(int argc, char** argv) {
   app.add_flag("--wander", options.wander, "Speeds wander as those of virtual machines on shared hosts do");
   app.add_flag("--long-logs", options.long_logs,
                "Charge a young run the measured cost of loading a slice, not an estimate");
+  app.add_flag("--no-queries", options.no_queries, "No researchers come");
+  app.add_flag("--even-speeds", options.even_speeds, "No server slows down for good");
+  app.add_option("--force-cost", options.force_cost, "Walks cost this many times the usual, which makes steps long")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--fault-every", options.fault_every_s,
+                 "Mean seconds between faults, each of which then pauses, kills or unplugs a server. 0 is for none")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--guests", options.guests, "Guests beside the servers");
+  app.add_option("--guest-every", options.guest_every_s, "Seconds after which a guest leaves and another joins");
+  app.add_option("--guests-at-once", options.guests_at_once, "How many do so each time");
   app.add_flag("--steps", options.print_steps, "Print a line for each step");
   app.add_flag("--log", log, "Print the servers' logs");
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");

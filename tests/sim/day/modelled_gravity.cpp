@@ -141,7 +141,7 @@ class ModelledPass final : public ForcePass {
       const size_t before = count * piece / pieces;
       const size_t size = count * (piece + 1) / pieces - before;
       result.push_back({piece == 0 ? start : world.keys[first + before], size,
-                        1e9 * kForcesS * world.particle_weight * static_cast<double>(size)});
+                        1e9 * kForcesS * world.force_cost * world.particle_weight * static_cast<double>(size)});
     }
     return result;
   }
@@ -171,7 +171,7 @@ class ModelledPass final : public ForcePass {
 
   // Returns whether there is more to do without another message.
   bool walk() {
-    const double particle_s = kForcesS * (awaited_ == 0 ? 1 : kShareWithoutCells);
+    const double particle_s = kForcesS * modelled_world().force_cost * (awaited_ == 0 ? 1 : kShareWithoutCells);
     const auto next =
         std::ranges::find_if(ranges_, [&](const Range& range) { return range.walked_s < particle_s * range.count; });
     if (next == ranges_.end()) {

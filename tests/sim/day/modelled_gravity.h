@@ -16,6 +16,7 @@ constexpr double kWholeBytes = 33, kChangeBytes = 3;
 struct ModelledWorld {
   std::vector<Key> keys;  // Of all particles, sorted. They never move.
   size_t servers = 0;
+  double force_cost = 1;
   double particle_weight = 1;
   // A server's job has applied the forces of a step.
   std::function<void(ServerId)> on_kick;

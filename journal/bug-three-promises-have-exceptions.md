@@ -1,13 +1,0 @@
-# Three promises have exceptions that they do not state (open)
-
-**Found by.** An independent reviewer of the promises (a model), as [B25 to B27](documents-that-disagreed.md). The manual states each exception.
-
-| Promise | How it shows | Why we did not change the code |
-|---|---|---|
-| P160: a CPU without FMA never slows the run | It gets a slice if the others lack the memory | The run would otherwise wait, which is slower still |
-| P155: a run pauses once its default step is too coarse | `merger` and physics versions before 10 go on, with a mark | The benchmark must reach its end with its step, and an old version must repeat an old run |
-| P51: `expansion` has the run's accuracy | With all its terms, it is off by over 1e-4 in a run with `--accuracy 1e-5` | P308 fixes every coefficient of this truncated series |
-
-**Is a fix left to try?** No. Each would break another promise or a run that works, so we built none.
-
-**The tests.** `tests/known_issues/test_promises_with_exceptions.py` has one for each.

@@ -1,0 +1,44 @@
+# Open bugs
+
+The [known issues](../../../README.md#known-issues) say what each means for a user. When one is fixed, move its entry to `../closed/`, and list it in [the index of closed bugs](../README.md).
+
+- [Researchers among many kept steps slow a large run severalfold](many-kept-steps-slow-the-run.md)
+- [A run on full disks can wait for room for ever (open)](run-can-wait-for-room-for-ever.md)
+- [With thousands of kept steps, a departure waits for the whole inventory (open)](departures-wait-for-the-inventory.md)
+- [Three promises have exceptions that they do not state (open)](three-promises-have-exceptions.md)
+- [The digest is not cryptographic (open)](digest-is-not-cryptographic.md)
+- [False steps, rewritten energies and ended pins outlasted a revocation](false-steps-outlast-a-revocation.md)
+- [One far commit made a run's kept steps unreadable](far-commit-hides-kept-steps.md)
+- [Floods left the run under four fifths of its pace](floods-slow-the-run.md)
+- [The forces of a large run with substeps cannot be checked](forces-unchecked-with-substeps.md)
+- [Full uplinks looked like silence (open in part)](full-uplinks-look-like-silence.md)
+- [Some faults stop the run for longer than the promised gap](gaps-pass-their-bound.md)
+- [A plain invitation of release 0.6 or older stays valid for almost any host](old-invitations-pose-as-hosts.md)
+- [A signed read, upload or `trust-disks` counts once on each server](signature-counts-on-each-server.md)
+- [A late release that names no pin ends a newer one](late-release-without-a-number.md)
+- [`leave --dir` leaves only one copy of an old step behind (open)](local-leave-makes-one-copy.md)
+- [A submitter who brings back a replaced run raises an alert for the whole pool (open)](submitters-recovered-run-raises-an-alert.md)
+- [Dozens of lost steps take over two minutes to come back in a busy pool (open)](many-lost-steps-come-back-slowly.md)
+- [A member can speak as any other member (open)](member-speaks-as-another.md)
+- [More harm outlasts a revocation (open)](more-harm-outlasts-a-revocation.md)
+- [A pool of three machines takes no file while one is down](no-file-with-a-server-down.md)
+- [Some requests never got an owed step](owed-step-never-comes-back.md)
+- [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](owed-steps-come-late.md)
+- [One token or member could fill the servers' memory of pins](pin-memory-fills-up.md)
+- [On nearly full disks, a reader can make the run wait for room (open)](readers-make-the-run-wait.md)
+- [A replay stops the live run if both do not fit in memory (open)](replay-stops-a-large-run.md)
+- [A revocation does not undo all that a hostile leader has planted (open)](revocation-leaves-work-to-do.md)
+- [A revoked seed went on taking commands and tokens](revoked-seed-swallows-commands.md)
+- [`run --json` once fell silent while its pool went on (cause not proven)](run-fell-silent-once.md)
+- [A disk that needs over twenty minutes to read its files is checked less often than promised (open)](scrub-is-late-on-slow-disks.md)
+- [A server can still run out of memory (open)](server-can-run-out-of-memory.md)
+- [Smaller holes in trust (open)](smaller-holes-in-trust.md)
+- [A run kept at most 1,000 steps, whatever the disks held](thousand-kept-steps.md)
+- [A submitter's small runs take up to 3.7 times its `--cores`](small-runs-pass-their-cores.md)
+- [Snapshot files that a leader's crash has left can make `remove` refuse](left-over-snapshot-blocks-a-removal.md)
+- [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](receipts-are-not-handed-over.md)
+- [The first `submit` can replace a server's certificate, so that an open page finds no server](first-submit-changes-the-certificate.md)
+- [`submit` can be refused after a resting server's `--disk` has been raised](old-size-of-a-resting-disk.md)
+- [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)
+- [Thousands of waiting runs overload the leader (open)](thousands-of-runs-overload-the-leader.md)
+- [A server has too many peers when hundreds enrol under a small run (open)](too-many-peers-in-a-mass-enrolment.md)
