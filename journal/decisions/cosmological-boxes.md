@@ -1,5 +1,7 @@
 # Cosmological boxes
 
+**No release has this feature.** Its code is in commit 1309a45c. [The next commit](features-left-out-of-0-9.md) took it out.
+
 `evolve` runs periodic, expanding boxes and zoom-ins. Their forces meet the accuracy from the first step on, which the prototype's did not. Pools do not run them yet.
 
 ## The problem
@@ -71,5 +73,5 @@ Our machine had three to four times as many busy threads as cores. Those two tim
 
 - **The comparison with a peer at 128³.** Neither Debian nor conda-forge has GADGET-4, SWIFT or PKDGRAV3. So the target of half of PKDGRAV3's time is unmeasured, and it is probably missed: see the times above.
 - **Real generators' files.** The tests write files after the layouts of monofonIC's and MUSIC's source, and of GADGET's manual. No halo finder has read a snapshot, though yt has.
-- **Pools.** The forces do not go through `ForcePass`, so no test splits them between servers. [The method's page](../../docs/internals/boxes.md#what-a-pool-would-need) lists what is needed.
+- **Pools.** The forces do not go through `ForcePass`, so no test splits them between servers. `docs/internals/boxes.md` at 1309a45c lists what is needed.
 - **Speed.** The walk is about nine tenths of a late step, which takes 1.6 times as long as a merger's. The walk subtracts no background, so while the lattice lasts it sums nearly all of a window's 8,000 pairs directly. That makes an early step 4 times a merger's, and 24 times where it needs the precise kernel.

@@ -1,5 +1,7 @@
 # Edited branches
 
+**No release has this feature.** Its code is in commit 1309a45c. [The next commit](features-left-out-of-0-9.md) took it out.
+
 `submit --branch --add --remove` has each holder edit its own slices, and the pool takes the result for an upload. Massless tracers do change the bits of the other particles.
 
 ## The problem

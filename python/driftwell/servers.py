@@ -129,7 +129,7 @@ def decoded(value):
     return value.decode(errors="replace") if isinstance(value, (bytes, bytearray)) else value
 
 
-def as_text(value):
+def _as_text(value):
     """A parameter as the API spells it. Lists may nest, so a sphere can be (centre, radius)."""
     value = decoded(value)
     refuse_units(value)
@@ -137,7 +137,7 @@ def as_text(value):
         return "true" if value else "false"
     if isinstance(value, str) or not np.iterable(value):
         return str(value)
-    return ",".join(map(as_text, value))
+    return ",".join(map(_as_text, value))
 
 
 def _complaint(response):
@@ -233,7 +233,7 @@ class Servers:
         that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
         if server and not self._is_safe(server):
             raise Unavailable(f"the token is not sent to {server}, which does not use https: tell the pool's operator")
-        query = {name: as_text(value) for name, value in (parameters or {}).items() if value is not None}
+        query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + (0 if once else self.patience_s)
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
         if path.endswith("/groups") or query.keys() & {"group", "debris", "not_group"}:

@@ -1,7 +1,5 @@
-"""Submitting runs, from NumPy arrays, a model or a step of another run. The `driftwell` program checks the particles and
-signs the requests."""
+"""Submitting runs, from NumPy arrays or from a model. The `driftwell` program checks the particles and signs the requests."""
 
-import contextlib
 import json
 import logging
 import os
@@ -14,85 +12,63 @@ from typing import Any
 
 import numpy as np
 
-from .errors import BadRequest, DriftwellError, NotAllowed, StepGone, warn_of_doubt
+from .errors import BadRequest, DriftwellError, NotAllowed, warn_of_doubt
 from .quantities import in_run_units, in_units_of_input, refuse_units
 from .run import connect, known_run
-from .servers import as_text, decoded, parse_address
-from .step import cut_list
+from .servers import decoded, parse_address
 
 TYPES = 6
-IDS_OF_A_GALAXY = 2**40
-MOST_GALAXIES = 100
 BAD_INPUT = 2  # The program's exit status.
 INPUT_NAME = "particles.hdf5"
 DOUBT_ATTRIBUTE = "Driftwell/Doubt"  # The note about a marked file names it.
 
 
 def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, time=0.0, pool=None, scratch=None, *,
-           ic=None, vary=None, branch=None, remove=None, key=None, token=None, **settings):
-    """Adds a run of these particles, of `ic`, or a `branch` to a pool, and returns its Run. It needs the `driftwell` program,
-    which is looked for in $DRIFTWELL and then on the PATH, and for arrays also h5py.
+           ic=None, vary=None, key=None, token=None, **settings):
+    """Adds a run of these particles, or of `ic`, to a pool, and returns its Run. It needs the `driftwell` program, which
+    is looked for in $DRIFTWELL and then on the PATH, and for arrays also h5py.
 
     coordinates, velocities: arrays of shape (n, 3).
     masses, types: one value for all particles, or one for each. Types are GADGET's, from 0 to 5.
-    ids: unique whole numbers; by default 1 to n. In a branch they are by default those of the first `galaxy` that the
-        run has never had, so that galaxy=3 selects what was added to an encounter of two.
-    branch: the number of a stored step of the run that `run` names, by default the default run. The new run goes on from
-        there with the same settings. Any arrays are added to that step, whose own particles stay on the servers.
-    remove: with `branch`, the particles to drop, as the keywords of a query, such as {"galaxy": 2}.
+    ids: unique whole numbers; by default 1 to n.
     ic: a model such as "galaxy:n=1e5", or a file, in place of the arrays.
     vary: keys of that model with their values, such as {"seed": [1, 2, 3]}. The result is then a list, with a Run for
         each combination. If the pool takes only the first few, the error has those as its `runs`.
     pool: the operator's folder, or a server's URL; by default $DRIFTWELL_POOL, or else $DRIFTWELL_URL.
     key, token: for a URL, a submitter's key file and its token; by default $DRIFTWELL_KEY and $DRIFTWELL_TOKEN.
     scratch: a folder with room for two copies of the particles.
-    settings: the flags of `driftwell submit`, with `_` for `-`. A new run of arrays needs `softening`, `dt` and `G`.
-        For example: name="stream", until=2.5, keep_every=50, external=["nfw:mass=80,scale=16"]
+    settings: the flags of `driftwell submit`, with `_` for `-`. Arrays need `softening`, `dt` and `G`. For example:
+        name="stream", until=2.5, keep_every=50, external=["nfw:mass=80,scale=16"]
 
     Arrays and settings that carry units, as those of `Answer.quantity` do, are converted to the run's units. These are
     the arrays' own if G agrees with them, and otherwise kpc, 1e10 solar masses and km/s, unless `unit_length`,
-    `unit_mass` or `unit_velocity` names another. With `ic` or `branch` they are that input's own. Plain numbers
-    are in the run's units. The program's notes about the input are logged as warnings, and a file that is marked as
-    not sound gives a DoubtWarning.
+    `unit_mass` or `unit_velocity` names another. With `ic` they are that input's own. Plain numbers are in
+    the run's units. The program's notes about the input are logged as warnings, and a file that is marked as not sound
+    gives a DoubtWarning.
     """
     pool, environment, open_pool = _reach(pool, key, token)
     if isinstance(coordinates, (str, os.PathLike)) and ic is None:
         ic, coordinates = coordinates, None
-    arrays = {"coordinates": coordinates, "velocities": velocities, "masses": masses}
-    given = [array is not None for array in arrays.values()]
-    has_arrays = all(given)
-    if any(given) != has_arrays or (has_arrays and ic is not None) or not (has_arrays or ic is not None or branch is not None):
-        raise BadRequest("give either coordinates, velocities and masses, or ic, or branch with or without those arrays")
-    if time != 0 and (branch is not None or not has_arrays):
-        raise BadRequest("time goes with the arrays of a new run; a file, a model or a branch has its own")
-    if has_arrays and "add" in settings:
-        raise BadRequest("give either arrays or add")
-    settings = {**settings, **(arrays if has_arrays else {})}
-    if branch is not None:
-        parent = open_pool().open(settings.get("run"))
-        settings = in_units_of_input(settings, lambda plain: _units_of_branch(parent, plain))
-    elif has_arrays:
-        settings = in_run_units(dict(settings, time=time))
-        time = settings.pop("time")
+    if [array is None for array in (coordinates, velocities, masses)] != [ic is not None] * 3:
+        raise BadRequest("give either coordinates, velocities and masses, or ic")
+    if ic is None:
+        settings = in_run_units(dict(settings, coordinates=coordinates, velocities=velocities, masses=masses, time=time))
+        coordinates, velocities, masses, time = map(settings.pop, ("coordinates", "velocities", "masses", "time"))
+        columns = _columns(coordinates, velocities, masses, ids, types)
+    elif time != 0:
+        raise BadRequest("time goes with arrays; a file or a model has its own")
     else:
         settings = in_units_of_input(settings, lambda plain: _units_of_input(ic, plain, vary))
-    if has_arrays:
-        if branch is not None and np.ndim(settings["masses"]) == 0 and settings["masses"] == 0:
-            settings.setdefault("accept_zero_rows", True)  # One zero for all is no half-written table.
-        columns = _columns(*map(settings.pop, arrays), ids, types)
-        if branch is not None and ids is None:
-            columns["ParticleIDs"] = columns["ParticleIDs"] + np.uint64(_base_of_new_ids(parent, int(branch)))
     any_run = open_pool()  # From here on, a run that has been added is returned even if its servers fail.
 
     def open_runs(added: list[dict[str, Any]]) -> list[Any]:
         return [known_run(any_run, run["id"], run["name"]) for run in added]
 
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        settings.update(ic=ic, vary=_variations(vary), branch=branch, remove=_selection_text(remove))
-        if has_arrays:
-            settings["ic" if branch is None else "add"] = path = Path(folder, INPUT_NAME)
-            _write_gadget(path, columns, time)
-        flags = ["--pool", pool, "--scratch", folder, *_flags(settings)]
+        if ic is None:
+            ic = Path(folder, INPUT_NAME)
+            _write_gadget(ic, columns, time)
+        flags = ["--pool", pool, "--ic", ic, "--scratch", folder, *_flags(dict(settings, vary=_variations(vary)))]
         try:
             added = _run_program("submit", *flags, environment=environment)
         except DriftwellError as error:
@@ -141,34 +117,6 @@ def _units_of_input(ic: Any, plain_settings: dict[str, Any], vary: Any) -> Any:
         if (key := variation.partition("=")[0].strip()) in ("G", "unit_length", "unit_mass"):
             raise BadRequest(f"varying {key} gives the runs different units, so the settings must be plain numbers")
     return _run_program("submit", "--print-units", "--ic", ic, *_flags(plain_settings))[0]
-
-
-def _units_of_branch(parent: Any, plain_settings: dict[str, Any]) -> Any:
-    if changed := {"G", "unit_length", "unit_mass", "unit_velocity"} & set(plain_settings):
-        raise BadRequest(f"{min(changed)} changes the branch's units, so its arrays and settings must be plain numbers")
-    return parent.status()["run"]["units"]
-
-
-def _base_of_new_ids(parent: Any, branch: int) -> int:
-    """Every particle of the run's past is in its first step, or in that of an edit."""
-    steps = [parent.at(branch, replay=False)]
-    for index, stretch in enumerate(parent.provenance(every=2**31)["stretches"]):
-        if stretch["first_step"] < branch and (index == 0 or "edit" in stretch):
-            with contextlib.suppress(StepGone):  # No track can reach it either.
-                steps.append(parent.at(stretch["first_step"], replay=False))
-    for base in range(IDS_OF_A_GALAXY, MOST_GALAXIES * IDS_OF_A_GALAXY, IDS_OF_A_GALAXY):
-        if all(step.sums(id_range=(base, base + IDS_OF_A_GALAXY - 1))["count"] == 0 for step in steps):
-            return base
-    raise BadRequest("the run has had IDs in every galaxy's range, so give the new particles' ids")
-
-
-def _selection_text(selection: Any) -> Any:
-    if isinstance(selection, Mapping):
-        spelt = {name: cut_list(value) if isinstance(value, Mapping) else value for name, value in selection.items()}
-        selection = " ".join(f"{name}={as_text(value)}" for name, value in spelt.items() if value is not None)
-    if selection is not None and not (isinstance(selection, str) and selection):
-        raise BadRequest('remove needs a selection, such as {"galaxy": 2}')
-    return selection
 
 
 def _variations(vary):

@@ -7,15 +7,12 @@
 #include <thread>
 
 #include "cluster/catalog/former_members.h"
-#include "cluster/catalog/replays.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/repair/departures.h"
-#include "cluster/repair/holdings.h"
 #include "formats/duplicate_finder.h"
 #include "platform/network/dial.h"
 #include "platform/proto_json.h"
 #include "platform/trust/signed_request.h"
-#include "proto/force_watch.pb.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"
 #include "store/wire.h"
@@ -82,9 +79,6 @@ pb::ClusterConfig part_for_submitters(const pb::ClusterConfig& whole) {
   *part.mutable_deletions() = whole.deletions();
   *part.mutable_removals() = whole.removals();
   part.set_runs_submitted(whole.runs_submitted());
-  for (const pb::Slots& slots : whole.retention().slots()) {
-    if (slots.first_step_awaits_copies()) *part.mutable_retention()->add_slots() = slots;
-  }
   if (const auto note = whole.notes().find(kUnconfirmedNote); note != whole.notes().end())
     part.mutable_notes()->insert(*note);
   for (const pb::MemberEntry& member : whole.members()) {
@@ -194,69 +188,22 @@ uint64_t particles_uploaded(const Store& store, const SliceInfo& added) {
   return count;
 }
 
-// `info` has at least the slice's version and its count.
-void require_announced(const Node& node, const Store& store, const Caller& caller, const SliceInfo& info) {
-  const pb::Hold announced = announcement_of(node, info.version);
-  const bool is_announced = announced.charged_to() == caller.name && info.tally.count <= announced.particles() &&
-                            particles_uploaded(store, info) <= announced.particles();
-  if (caller.role == Role::submitter && !is_announced)
-    throw HttpError(403, "this key has not announced those particles");
-  check_slice_fits(node, info.tally.count);
-}
-
-void store_upload(const Node& node, Store& store, const Caller& caller, const SliceInfo& info, Bytes payload) {
-  require_announced(node, store, caller, info);
-  check_uploaded_particles(payload, info);
-  store.write({{.info = info, .payload = share(std::move(payload))}});
-}
-
 HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& request) try {
   ByteReader reader(request.body);
   const SliceInfo info = from_wire(parse<pb::SliceInfo>(reader.get_bytes()));
-  store_upload(node, store, request.caller, info, Bytes(reader.get_bytes()));
+  const ByteView payload = reader.get_bytes();
+  const pb::Hold announced = announcement_of(node, info.version);
+  const bool is_announced = announced.charged_to() == request.caller.name &&
+                            info.tally.count <= announced.particles() &&
+                            particles_uploaded(store, info) <= announced.particles();
+  if (request.caller.role == Role::submitter && !is_announced)
+    throw HttpError(403, "this key has not announced those particles");
+  check_slice_fits(node, info.tally.count);
+  check_uploaded_particles(payload, info);
+  store.write({{.info = info, .payload = share(Bytes(payload))}});
   return done("stored");
 } catch (const DataError& error) {
   throw InputError("the slice is damaged: {}", error.what());
-}
-
-HttpResponse protobuf_response(const google::protobuf::Message& message) {
-  return {.content_type = "application/x-protobuf", .body = message.SerializeAsString()};
-}
-
-HttpResponse list_held_slices(const Node& node, const Store& store, const HttpRequest& request) {
-  pb::StepReportRequest asked;
-  if (!asked.ParseFromString(request.body)) throw InputError("the body is not a StepReportRequest");
-  const Step step{asked.step()};
-  const auto view = node.view();
-  const pb::Run* run = find_run(*view->config, asked.run());
-  if (!run) throw HttpError(503, "this server does not know that run");
-  pb::Poll::Question question;
-  question.set_run(run_storing(*view->config, run_with_step(*view->config, *run, step), step).id());
-  question.add_steps(step.value);
-  pb::NodeStatus held;
-  list_slices(store, question, held);
-  return protobuf_response(held);
-}
-
-HttpResponse edit_slice(const Node& node, Store& store, const HttpRequest& request) try {
-  ByteReader reader(request.body);
-  const SliceInfo source = from_wire(parse<pb::SliceInfo>(reader.get_bytes()));
-  SliceInfo info{.slice = source.slice, .version = {reader.get<RunId>(), source.version.step}, .from = source.from};
-  require_announced(node, store, request.caller, info);
-  StepEdit edit{.removal = std::string(reader.get_bytes()), .sample_salt = reader.get<uint64_t>()};
-  edit.added = unpack_at_most(reader.get_bytes(), kMaxAddedParticles);
-
-  const auto view = node.view();
-  const pb::Run* parent = find_run(*view->config, source.version.run);
-  if (!parent) throw HttpError(503, "this server does not know that run");
-  const Physics physics = from_wire(parent->physics());
-  const Particles particles = edited(store.load(physics, source.slice, source.version).particles, physics.grid, edit);
-  info.tally = tally(particles);
-  info.box = bounds(particles);
-  store_upload(node, store, request.caller, info, pack(particles));
-  return protobuf_response(to_wire(info.tally));
-} catch (const DataError& error) {
-  throw HttpError(409, "the slice cannot be edited: {}", error.what());
 }
 
 }  // namespace
@@ -265,16 +212,6 @@ Bytes encode_upload(const SliceRecord& base) {
   ByteWriter writer;
   writer.put_bytes(to_wire(base.info).SerializeAsString());
   writer.put_bytes(*base.payload);
-  return writer.take();
-}
-
-Bytes encode_edit(const SliceInfo& source, RunId branch, const StepEdit& edit) {
-  ByteWriter writer;
-  writer.put_bytes(to_wire(source).SerializeAsString());
-  writer.put(branch);
-  writer.put_bytes(edit.removal);
-  writer.put(edit.sample_salt);
-  writer.put_bytes(pack(edit.added));
   return writer.take();
 }
 
@@ -294,11 +231,6 @@ std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QuerySer
       {"POST", kHistoryResetPath, Role::key_holder,
        [&clock, &node, &queries](const HttpRequest& request) { return reset_history(clock, node, queries, request); },
        kMaxCommandBytes},
-      {"POST", kHeldSlicesPath, Role::submitter,
-       [&node, &store](const HttpRequest& request) { return list_held_slices(node, store, request); },
-       kMaxCommandBytes},
-      {"POST", kEditPath, Role::submitter,
-       [&node, &store](const HttpRequest& request) { return edit_slice(node, store, request); }, kMaxUploadBytes},
       {"POST", kSlicePath, Role::submitter,
        [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
 }

@@ -8,7 +8,6 @@
 #include "env/http.h"
 #include "platform/trust/command_authorizer.h"
 #include "query/service.h"
-#include "query/step_edit.h"
 
 namespace driftwell {
 
@@ -26,15 +25,9 @@ constexpr const char* kHistoryResetPath = "/v1/admin/history-reset";
 // POST one slice of the first step of an announced run, as made by `encode_upload`. It is durable when the answer
 // comes.
 constexpr const char* kSlicePath = "/v1/admin/slices";
-// POST a pb::StepReportRequest. The answer is a pb::NodeStatus with this server's slices of that step.
-constexpr const char* kHeldSlicesPath = "/v1/admin/held-slices";
-// POST what `encode_edit` makes. The server edits its copy of that slice, and takes the result for an upload of the
-// branch. It answers with the result's pb::Tally.
-constexpr const char* kEditPath = "/v1/admin/edited-slices";
 
 constexpr size_t kMaxUploadBytes = 512 << 20;
 Bytes encode_upload(const SliceRecord& base);
-Bytes encode_edit(const SliceInfo& source, RunId branch, const StepEdit& edit);
 
 std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries,
                                 const AccessList& access);

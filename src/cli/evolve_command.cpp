@@ -1,13 +1,14 @@
 // `driftwell evolve`: the steps of a run in one process, with nothing stored but the snapshots asked for.
 #include <tbb/global_control.h>
+#include <tbb/info.h>
 #include <tbb/task_arena.h>
 
 #include <cmath>
 #include <filesystem>
 
 #include "cli/commands.h"
-#include "cli/evolve_box.h"
 #include "cli/flags.h"
+#include "cli/physics_options.h"
 #include "cli/step_printer.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "dynamics/serial_run.h"
@@ -19,8 +20,21 @@ namespace {
 
 using Clock = StepPrinter::Clock;
 
+constexpr const char* kNoOutput = "/dev/null";
 // An end time this close to a step's time means that step, so that rounding in the division does not add another.
 constexpr double kEndToleranceInSteps = 1e-6;
+
+struct EvolveOptions {
+  PhysicsOptions physics;
+  std::optional<uint64_t> steps;
+  std::optional<double> end_time;
+  uint64_t snapshot_every = 0;
+  std::string out;
+  uint64_t particles_per_file = 0;
+  int threads = tbb::info::default_concurrency();
+  bool forces = false;
+  bool json = false;
+};
 
 Particles load(const InitialConditions& initial) {
   Particles particles;
@@ -139,7 +153,7 @@ std::string pause_before(const pb::Commit& coarse, Particles particles, const Ev
   const double dt = initial.physics.dt;
   const std::string flags =
       fmt::format("--dt {:.2g}, or with --dt {} to accept the error", std::copysign(coarse.advised_dt(), dt), dt);
-  if (!options.writes()) return "Start again with " + flags;
+  if (options.out == kNoOutput) return "Start again with " + flags;
   const uint64_t step = coarse.step() - 1;
   Physics reversed = initial.physics;
   reversed.dt = -dt;
@@ -156,14 +170,19 @@ std::string pause_before(const pb::Commit& coarse, Particles particles, const Ev
 void evolve(const EvolveOptions& options) {
   const Clock::time_point started = Clock::now();
   if (!options.steps && !options.end_time) throw InputError("--steps or --until is required");
-  const bool writes = options.writes();
+  const bool writes = options.out != kNoOutput;
   if (!writes && options.snapshot_every > 0) throw InputError("--snapshot-every needs a file's name for --out");
 
   const InitialConditions initial = options.physics.resolve();
   const Physics& physics = initial.physics;
   const uint64_t last_step = choose_last_step(options, initial);
   const SnapshotOptions last_snapshot = describe_snapshot(options, initial, last_step);
-  if (writes) require_writable_snapshot(options.out, last_snapshot, initial.count);  // Before the work, not after it.
+  if (writes) {
+    const SnapshotWriter trial(options.out, last_snapshot);  // A bad path is refused before the work, not after it.
+    const uint64_t each = options.particles_per_file;
+    for (uint64_t part = 1; each > 0 && part * each < initial.count; ++part)
+      require_replaceable_part(options.out, part);
+  }
   if (options.snapshot_every > 0) require_free_series(options, last_step);
 
   SerialRun run(physics, load(initial));
@@ -195,7 +214,7 @@ void evolve(const EvolveOptions& options) {
 void add_evolve_command(CLI::App& app) {
   const auto options = std::make_shared<EvolveOptions>();
   CLI::App& command = *app.add_subcommand("evolve", "Compute steps in one process, and write the last as a snapshot");
-  options->physics.add_to(command, &options->box)->required();
+  options->physics.add_to(command)->required();
   CLI::Option* steps =
       command.add_option("--steps", options->steps, "The step to stop at; the initial conditions are step 0")
           ->check(whole_number(0, INT64_MAX));
@@ -223,9 +242,7 @@ void add_evolve_command(CLI::App& app) {
   command.add_flag("--json", options->json, "Print a line of JSON for each step");
   command.callback([options] {
     const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, options->threads);
-    tbb::task_arena(options->threads).execute([&] {
-      options->box.is_given() ? evolve_box(*options) : evolve(*options);
-    });
+    tbb::task_arena(options->threads).execute([&] { evolve(*options); });
   });
 }
 

@@ -5,11 +5,20 @@
 #include <charconv>
 
 #include "base/errors.h"
-#include "cli/box_options.h"
 #include "cli/flags.h"
 
 namespace driftwell {
 namespace {
+
+double parse_number(const std::string& flag, std::string_view text) {
+  const std::string_view digits = text.starts_with('+') ? text.substr(1) : text;
+  double value = 0;
+  const auto parsed = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+  if (parsed.ec != std::errc() || parsed.ptr != digits.data() + digits.size()) {
+    throw InputError("{} takes a number, not '{}'", flag, text);
+  }
+  return value;
+}
 
 ExternalPotentials parse_external(const std::vector<std::string>& texts) {
   ExternalPotentials external;
@@ -29,31 +38,15 @@ void print_notes(const InitialConditions& initial) {
   for (const std::string& note : initial.notes) spdlog::info("{}", note);
 }
 
-double parse_number(const std::string& flag, std::string_view text) {
-  const std::string_view digits = text.starts_with('+') ? text.substr(1) : text;
-  double value = 0;
-  const auto parsed = std::from_chars(digits.data(), digits.data() + digits.size(), value);
-  if (parsed.ec != std::errc() || parsed.ptr != digits.data() + digits.size()) {
-    throw InputError("{} takes a number, not '{}'", flag, text);
-  }
-  return value;
-}
-
-std::vector<std::string> split_at_commas(const std::string& text) {
-  std::vector<std::string> parts;
+std::array<double, kTypes> parse_softening(const std::string& text) {
+  std::vector<double> lengths;
   for (size_t begin = 0; begin <= text.size();) {
     const size_t end = std::min(text.find(',', begin), text.size());
-    parts.push_back(CLI::detail::trim_copy(text.substr(begin, end - begin)));
+    lengths.push_back(parse_number("--softening", CLI::detail::trim_copy(text.substr(begin, end - begin))));
     begin = end + 1;
   }
-  return parts;
-}
-
-std::array<double, kTypes> parse_softening(const std::string& text, const char* flag) {
-  std::vector<double> lengths;
-  for (const std::string& part : split_at_commas(text)) lengths.push_back(parse_number(flag, part));
   if (lengths.size() != 1 && lengths.size() != kTypes) {
-    throw InputError("{} takes one length, or six with commas (one for each type), not {}", flag, lengths.size());
+    throw InputError("--softening takes one length, or six with commas (one for each type), not {}", lengths.size());
   }
   std::array<double, kTypes> softening{};
   for (size_t type = 0; type < kTypes; ++type) softening[type] = lengths[type % lengths.size()];
@@ -65,7 +58,7 @@ Kernel parse_kernel(const std::string& text) {
   return text == "spline" ? Kernel::spline : Kernel::plummer;
 }
 
-CLI::Option* PhysicsOptions::add_to(CLI::App& command, BoxOptions* box) {
+CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   const auto add_text = [&](const char* flag, const char* placeholder, const char* help, auto store) {
     command.add_option_function<std::string>(flag, store, help)->type_name(placeholder)->group("Physics");
   };
@@ -174,7 +167,6 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command, BoxOptions* box) {
              choices.unit_mass_g);
   add_number("--unit-velocity", "CM/S", "Labels snapshots (default: the input's, or what agrees with G)",
              choices.unit_velocity_cm_s);
-  box != nullptr ? box->add_to(command) : refuse_box_options(command);
   return option;
 }
 

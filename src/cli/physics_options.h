@@ -8,16 +8,14 @@
 
 namespace driftwell {
 
-struct BoxOptions;
-
 struct PhysicsOptions {
   std::string ic;  // Empty if --ic was not given.
   PhysicsChoices choices;
 
   // Adds --ic, --softening, --dt, --G, --kernel, --accuracy, --external, --gas-as-collisionless and --unit-*, and
   // returns --ic so that the caller can require it. This object must stay where it is until the command line has been
-  // parsed. The flags of a cosmological box go to `box`, and are refused without one.
-  CLI::Option* add_to(CLI::App& command, BoxOptions* box = nullptr);
+  // parsed.
+  CLI::Option* add_to(CLI::App& command);
 
   // Reads and checks the whole input. Throws InputError.
   InitialConditions resolve() const;
@@ -28,9 +26,7 @@ struct PhysicsOptions {
 void print_notes(const InitialConditions& initial);
 
 // Parsers for those flags' values. They throw InputError.
-double parse_number(const std::string& flag, std::string_view text);
-std::vector<std::string> split_at_commas(const std::string& text);
-std::array<double, kTypes> parse_softening(const std::string& text, const char* flag = "--softening");
+std::array<double, kTypes> parse_softening(const std::string& text);
 Kernel parse_kernel(const std::string& text);
 
 }  // namespace driftwell

@@ -103,9 +103,6 @@ void add_verify_command(CLI::App& app) {
   command.add_option("record", options->record, "A file from `driftwell record`")->required();
   command.add_option("--ic", options->ic,
                      "Where to start: the run's input file, or an export of a listed step (default: the run's model)");
-  command.add_option("--add", options->added, "The file that a branch has added. Repeat it for each, in their order")
-      ->type_name("FILE")
-      ->allow_extra_args(false);
   command
       .add_option("--to", options->to, "The step to stop at, which may be an earlier one (default: the last listed)")
       ->check(whole_number(0, INT64_MAX));

@@ -30,10 +30,8 @@ std::string number_text(const Json& value) { return value.is_null() ? "-" : valu
 
 std::string origin_of(const Json& run) {
   const Json& parent = run.at("parent");
-  if (!parent.is_null()) {
-    return fmt::format("step {} of {}{}", parent.at("step").dump(), parent.at("name").get<std::string>(),
-                       parent.contains("added") ? ", edited" : "");
-  }
+  if (!parent.is_null())
+    return fmt::format("step {} of {}", parent.at("step").dump(), parent.at("name").get<std::string>());
   const std::string model = run.at("model");
   return model.empty() ? "a file" : model;
 }
@@ -223,7 +221,8 @@ void add_runs_commands(CLI::App& app) {
   deleting.add_option("name", options->names, "The run's name, or those of several")->required();
   add_pool_option(deleting, options->pool)->required();
   // Off by default, since it gives up snapshots that were asked for. Turn it on when they are no longer wanted: the
-  // command then does not wait. The gain was not measured. See journal/bugs/closed/delete-dropped-due-snapshots.md.
+  // command then does not wait for them. The gain was not measured. See
+  // journal/bugs/closed/delete-dropped-due-snapshots.md.
   deleting.add_flag("--force", options->force, "Do not wait for scheduled snapshots that are still due");
   deleting.callback([options] { delete_runs(*options); });
 }

@@ -8,7 +8,6 @@
 #include "cli/admin/branch.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/admin/replaced_runs.h"
-#include "cli/admin/step_editor.h"
 #include "cli/admin/upload.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
@@ -18,12 +17,9 @@
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
 #include "cli/suite.h"
-#include "cluster/catalog/edits.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/retention/storage_params.h"
-#include "dynamics/black_holes.h"
-#include "formats/added_particles.h"
 #include "formats/unit_choice.h"
 #include "query/records.h"
 #include "store/wire.h"
@@ -39,8 +35,6 @@ struct Options {
   PhysicsOptions physics;
   RunOptions run;
   std::optional<uint64_t> branch;
-  std::optional<std::string> add;
-  std::optional<std::string> remove;
   std::optional<double> share;
   std::vector<std::string> variations;
   std::string suite;
@@ -114,38 +108,7 @@ pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run&
   return run;
 }
 
-// Puts the first step of a branch with --add or --remove on the servers. `source` is the run that computed the step.
-pb::Run edit_step(RemotePool& pool, pb::Run source, const PhysicsChoices& choices, const pb::Run& settings,
-                  const Options& options, std::vector<std::string>& notes) {
-  const Physics before = from_wire(source.physics());
-  const AddedParticles added =
-      options.add ? read_added_particles(*options.add, before, choices, kMaxAddedParticles) : AddedParticles();
-  StepEditor editor(pool, settings.parent(), {settings.first_step()}, options.remove.value_or(""), added.particles);
-  notes = added.notes;
-  *source.mutable_physics() = to_wire(with_types(before, editor.counts_after(), choices, notes));
-  const std::optional<pb::Run> on_its_grid = branch_in_place(source, choices, settings);
-  if (!on_its_grid) {
-    throw InputError(
-        "the new physics needs another grid, but --add and --remove keep the parent's: make one branch for the "
-        "physics, and edit its first step in a second");
-  }
-  pb::Run run = with_end(*on_its_grid, options);
-  require_units(added, units_of(run), options.physics.choices);
-  if (run.physics().hole_substeps() > 1 && editor.counts_after()[kBlackHoleType] > kMaxBlackHoles)
-    throw InputError("{}, and the branch would have {}", too_many_black_holes(), editor.counts_after()[kBlackHoleType]);
-  print_notes({.notes = notes});
-
-  if (options.remove) (*run.mutable_labels())[kRemovedLabel] = *options.remove;
-  if (options.add) (*run.mutable_labels())[kAddedLabel] = std::to_string(added.particles.size());
-  *run.mutable_parent_tally() = to_wire(editor.before());
-  pool.choose_id(run);
-  *run.mutable_initial() = to_wire(editor.store_as_first_step_of(run));
-  DW_CHECK(is_edited(run));
-  return run;
-}
-
-pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const Options& options,
-                    std::vector<std::string>& notes) {
+pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const Options& options) {
   const Step step{*options.branch};
   const pb::ClusterConfig config = pool.config();
   const pb::Run* parent = find_run(config, parent_id);
@@ -164,7 +127,6 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   const pb::Run& source = run_with_step(config, *parent, step);
   PhysicsOptions physics = options.physics;
   physics.choices = with_physics_of(*parent, source, physics.choices);
-  if (options.add || options.remove) return edit_step(pool, source, physics.choices, settings, options, notes);
   if (auto run = branch_in_place(source, physics.choices, settings)) {
     pool.choose_id(*run);
     return with_end(*run, options);
@@ -245,7 +207,7 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
   std::vector<std::string> notes;
   if (options.branch) {
     const ListedRun& parent = runs.to_read(options.other_run);
-    run = branch_from(pool, parent.id, makes_room, options, notes);
+    run = branch_from(pool, parent.id, makes_room, options);
   } else {
     pb::Run settings = options.run.new_run();
     settings.set_share(options.share.value_or(0));
@@ -264,9 +226,7 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
     command.mutable_submit()->set_replace(true);
     command.mutable_submit()->set_is_reversible(true);
   }
-  const std::string reply = send(pool, command);
-  if (is_edited(run)) await_copies_of_first_step(pool, run.id());
-  spdlog::info("{}", reply);
+  spdlog::info("{}", send(pool, command));
   return {run.id(), notes};
 }
 
@@ -309,9 +269,6 @@ void submit(const Options& options) {
     return fmt::print("{}\n", units_json(units_of_input(options.physics.ic, options.physics.choices)).dump());
   if (options.pool.empty()) throw InputError("--pool is required");
   if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
-  if ((options.add || options.remove) && !options.branch)
-    throw InputError("--add and --remove change a step of another run: name that step with --branch");
-  if (options.remove) parameters_of_removal(*options.remove);
   if (!options.other_run.empty() && !options.branch && !options.replace) {
     throw InputError("--run names the run to branch from or to replace; the new run is named with --name");
   }
@@ -359,12 +316,6 @@ void add_submit_command(CLI::App& app) {
       ->allow_extra_args(false);
   command.add_option("--branch", options->branch, "Start from this kept, pinned or replayed step, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
-  command.add_option("--add", options->add, "With --branch: a file of particles to add, with new IDs")
-      ->type_name("FILE");
-  command
-      .add_option("--remove", options->remove,
-                  "With --branch: the particles to drop, as a query selects them, such as 'galaxy=2 types=1'")
-      ->type_name("SELECTION");
   // Off by default, since it slows the run that has the pool. Turn it on for a run that should not wait for that one to
   // end. See journal/decisions/runs-side-by-side.md.
   command.add_option("--share", options->share,

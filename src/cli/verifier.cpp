@@ -7,7 +7,6 @@
 
 #include "cli/scratch_folder.h"
 #include "dynamics/serial_run.h"
-#include "formats/added_particles.h"
 #include "formats/encounter_file.h"
 #include "formats/initial_conditions.h"
 #include "formats/provenance.h"
@@ -16,7 +15,6 @@
 #include "platform/proto_json.h"
 #include "query/digests/run_record.h"
 #include "query/records.h"
-#include "query/step_edit.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -31,12 +29,8 @@ struct Stretch {
   std::string model;
   Physics physics;
   Units units;
-  std::string digest_before;  // Of the first step. It is empty unless the grid changes here, or the step is edited.
-  std::string removed;
-  uint64_t sample_salt = 0;
-  uint64_t added = 0;
+  std::string digest_on_old_grid;  // Empty unless the grid changes here.
 
-  bool is_edited() const { return !removed.empty() || added > 0; }
   bool is_time_of(uint64_t step, double other) const {
     const double since = physics.time_since_start(step - first_step);
     // The pool counts from an earlier step, and so rounds differently.
@@ -56,7 +50,7 @@ void check_sequence(const Stretch& before, const Stretch& next) {
   if (next.first_step < before.first_step || !before.is_time_of(next.first_step, next.time)) {
     throw DataError("the stretch from step {} does not follow from the one before", next.first_step);
   }
-  if ((next.digest_before.empty() || next.is_edited()) && next.physics.grid != before.physics.grid) {
+  if (next.digest_on_old_grid.empty() && next.physics.grid != before.physics.grid) {
     throw DataError("the grid changes at step {}, with no digest on the old grid", next.first_step);
   }
 }
@@ -71,23 +65,18 @@ Units read_units(const Json& units) { return {units.at("length_cm"), units.at("m
 
 Record read_record(const std::string& path) try {
   const Json json = Json::parse(read_file(path));
-  if (json.at("format") != kRecordFormat && json.at("format") != kRecordFormatWithEdits)
-    throw InputError("{} is a record of another format", path);
+  if (json.at("format") != kRecordFormat) throw InputError("{} is a record of another format", path);
   Record record{.name = json.at("name"), .count = json.at("n"), .units = read_units(json.at("units"))};
   for (const Json& stretch : json.at("stretches")) {
     const auto physics = from_json<pb::Physics>(stretch.at("physics").dump());
     require_physics_version(physics.version());
     if (stretch.contains("units")) check_units(read_units(stretch.at("units")), from_wire(physics));
-    const Json edit = stretch.value("edit", Json::object());
     record.stretches.push_back({.first_step = stretch.at("first_step"),
                                 .time = stretch.at("time"),
                                 .model = stretch.at("model").is_null() ? "" : stretch.at("model"),
                                 .physics = from_wire(physics),
                                 .units = stretch.contains("units") ? read_units(stretch.at("units")) : record.units,
-                                .digest_before = edit.value("digest_before", stretch.value("digest_on_old_grid", "")),
-                                .removed = edit.value("removed", ""),
-                                .sample_salt = std::strtoull(edit.value("sample_salt", "").c_str(), nullptr, 10),
-                                .added = edit.value("added", uint64_t{0})});
+                                .digest_on_old_grid = stretch.value("digest_on_old_grid", "")});
   }
   for (const Json& entry : json.at("digests")) {
     if (entry.at(1).is_null()) continue;
@@ -192,8 +181,8 @@ std::optional<State> find_state(const Record& record, size_t index, const std::s
   for (size_t later = index + 1; later < record.stretches.size(); ++later) {
     const Stretch& next = record.stretches[later];
     if (next.first_step != record.stretches[index + 1].first_step || !next.is_time_of(next.first_step, time)) break;
-    if (next.digest_before == digest) return State{next.first_step, index};
-    if (!next.digest_before.empty()) break;
+    if (next.digest_on_old_grid == digest) return State{next.first_step, index};
+    if (!next.digest_on_old_grid.empty()) break;
     const auto listed = record.digests.find(next.first_step);
     if (listed != record.digests.end() && listed->second == digest && &stretch_at(record, next.first_step) == &next)
       return State{next.first_step, later};
@@ -249,8 +238,7 @@ class Verifier {
 
   // Returns the number of digests that were compared.
   uint64_t go_to(uint64_t goal) {
-    read_additions(goal);
-    begin_stretches_here();
+    change_grids_here();
     compare(tally(state_.particles));
     while (state_.step < goal) go_forward(goal);
     while (state_.step > goal) go_backward(goal);
@@ -264,16 +252,18 @@ class Verifier {
       if (stretch.first_step > state_.step) goal = std::min(goal, stretch.first_step);
     }
     take_steps(stretch_at(record_, state_.step).physics, goal);
-    begin_stretches_here();
+    change_grids_here();
     compare(tally(state_.particles));
   }
 
   void go_backward(uint64_t goal) {
     const Stretch& stretch = stretch_at(record_, state_.step - 1);
-    for (const Stretch& next : record_.stretches) {
-      if (next.first_step != state_.step || next.digest_before.empty()) continue;
-      throw InputError("{} at step {}, which cannot be undone: check the steps before it going forward",
-                       next.is_edited() ? "particles were added or removed" : "the grid changed", state_.step);
+    const auto changes_grid_here = [&](const Stretch& next) {
+      return next.first_step == state_.step && !next.digest_on_old_grid.empty();
+    };
+    if (std::ranges::any_of(record_.stretches, changes_grid_here)) {
+      throw InputError("the grid changed at step {}, which cannot be undone: check the steps before it going forward",
+                       state_.step);
     }
     Physics physics = stretch.physics;
     physics.dt = -physics.dt;
@@ -297,49 +287,21 @@ class Verifier {
     state_.particles = run.particles();
   }
 
-  void begin_stretches_here() {
+  // The pool changes a grid by exporting the step and reading it again, so this does the same.
+  void change_grids_here() {
     for (size_t i = state_.stretch + 1; i < record_.stretches.size(); ++i) {
       const Stretch& stretch = record_.stretches[i];
-      if (stretch.first_step != state_.step || stretch.digest_before.empty()) continue;
-      require_equal(tally(state_.particles).state.hex(), stretch.digest_before);
-      stretch.is_edited() ? edit(stretch) : change_grid(record_.stretches[i - 1], stretch);
+      if (stretch.first_step != state_.step || stretch.digest_on_old_grid.empty()) continue;
+      require_equal(tally(state_.particles).state.hex(), stretch.digest_on_old_grid);
+      const ScratchFolder scratch(options_.scratch);
+      const std::filesystem::path file = scratch.path() / "step.hdf5";
+      SnapshotWriter writer(file, {.physics = record_.stretches[i - 1].physics, .step = {state_.step}});
+      writer.append(state_.particles);
+      writer.finish();
+      state_.particles =
+          load_on_grid_of(stretch, open_initial_conditions(file, choices_of(stretch.physics, /*new_grid=*/true)));
       state_.stretch = i;
     }
-  }
-
-  // The pool changes a grid by exporting the step and reading it again, so this does the same.
-  void change_grid(const Stretch& from, const Stretch& to) {
-    const ScratchFolder scratch(options_.scratch);
-    const std::filesystem::path file = scratch.path() / "step.hdf5";
-    SnapshotWriter writer(file, {.physics = from.physics, .step = {state_.step}});
-    writer.append(state_.particles);
-    writer.finish();
-    state_.particles = load_on_grid_of(to, open_initial_conditions(file, choices_of(to.physics, /*new_grid=*/true)));
-  }
-
-  void edit(const Stretch& stretch) {
-    const StepEdit edit{stretch.removed, stretch.sample_salt, std::move(additions_[&stretch])};
-    state_.particles = edited(state_.particles, stretch.physics.grid, edit);
-  }
-
-  // This comes first, since hours of computing may lie before an edit.
-  void read_additions(uint64_t goal) {
-    auto file = options_.added.begin();
-    for (const Stretch& stretch : std::span(record_.stretches).subspan(state_.stretch + 1)) {
-      if (stretch.added == 0 || stretch.first_step < state_.step || stretch.first_step > goal) continue;
-      if (file == options_.added.end()) {
-        throw InputError("{} particles were added at step {}: give their file with --add, or a later export with --ic",
-                         stretch.added, stretch.first_step);
-      }
-      Particles& added = additions_[&stretch] =
-          read_added_particles(*file, stretch.physics, choices_of(stretch.physics), kMaxAddedParticles).particles;
-      if (added.size() != stretch.added) {
-        throw InputError("{} has {} particles, but {} were added at step {}", *file, added.size(), stretch.added,
-                         stretch.first_step);
-      }
-      ++file;
-    }
-    if (file != options_.added.end()) throw InputError("{} is not needed on the way to step {}", *file, goal);
   }
 
   void compare(const Tally& computed) {
@@ -364,7 +326,6 @@ class Verifier {
   const Record& record_;
   const VerifyOptions& options_;
   State state_;
-  std::map<const Stretch*, Particles> additions_;
   uint64_t agreed_;
   uint64_t compared_ = 0;
   std::chrono::steady_clock::time_point reported_ = std::chrono::steady_clock::now();
@@ -378,8 +339,7 @@ std::string verify_record(const VerifyOptions& options) {
   const uint64_t goal = options.to.value_or(record.digests.rbegin()->first);
   if (!record.digests.contains(goal)) throw InputError("the record lists no digest for step {}", goal);
   State start = options.ic.empty() ? start_from_model(record.stretches.front()) : start_from_file(record, options.ic);
-  const auto later = std::span(record.stretches).subspan(start.stretch + 1);
-  if (start.particles.size() != record.count && std::ranges::none_of(later, &Stretch::is_edited)) {
+  if (start.particles.size() != record.count) {
     throw DataError("the run has {} particles here, and {} in the record", start.particles.size(), record.count);
   }
   const uint64_t first = start.step;

@@ -4,14 +4,12 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <vector>
 
 namespace driftwell {
 
 struct VerifyOptions {
   std::string record;
-  std::string ic;                  // Empty for the record's own model. Its step is found by its digest.
-  std::vector<std::string> added;  // The files of the branches with --add that lie on the way, in their order.
+  std::string ic;  // Empty for the record's own model. Its step is found by its digest.
   std::optional<uint64_t> to;
   std::string scratch = ".";
 };

@@ -32,7 +32,7 @@ constexpr double kLeastStandardErrors = 3;
 constexpr double kAgeTolerance = 0.15;  // The age at a redshift varies by less among the usual cosmologies.
 
 // The moment that a snapshot would be of, if it were cosmological.
-struct CosmicEpoch {
+struct Epoch {
   double scale_factor;
   double hubble_today;
   // The velocities are the rates of change of the comoving coordinates, times this power of the scale factor. That is
@@ -55,8 +55,8 @@ struct CosmicEpoch {
 };
 
 // Only SWIFT's time is the age of the universe.
-CosmicEpoch epoch_at(double scale_factor, const SnapshotHeader& header, const Units& units) {
-  CosmicEpoch epoch{scale_factor, kHubblePerSecond * units.time_s(), header.cosmology.is_tipsy ? 0 : 0.5};
+Epoch epoch_at(double scale_factor, const SnapshotHeader& header, const Units& units) {
+  Epoch epoch{scale_factor, kHubblePerSecond * units.time_s(), header.cosmology.is_tipsy ? 0 : 0.5};
   if (header.cosmology.redshift && epoch.is_at_age(header.time)) epoch.velocity_power = 1;
   return epoch;
 }
@@ -155,7 +155,7 @@ enum class Balance : uint8_t {
   unclear,
 };
 
-Balance balance_of(const SnapshotHeader& header, const CosmicEpoch& epoch, double G,
+Balance balance_of(const SnapshotHeader& header, const Epoch& epoch, double G,
                    std::span<const Survey::Specimen> specimens) {
   constexpr size_t kMostPaired = 8192;
   constexpr double kLeastRatio = 0.6, kMostRatio = 1.5, kMostShareOfComovingRatio = 0.7, kCollapsedOverCritical = 200;
@@ -203,7 +203,7 @@ std::optional<std::string> sign_at_redshift(const SnapshotHeader& header, const 
   if (wraps_round_box(header.box_size, extent, specimens)) {
     return fmt::format("it was cut across the edge of its periodic box of {:g}", header.box_size);
   }
-  CosmicEpoch epoch = epoch_at(1 / (1 + redshift), header, units);
+  Epoch epoch = epoch_at(1 / (1 + redshift), header, units);
   if (epoch.is_at_age(header.time)) {
     if (balance_of(header, epoch, physics.G, specimens) == Balance::physical) return std::nullopt;
     return fmt::format("its time is the age of the universe at its redshift of {:g}", redshift);
@@ -222,7 +222,7 @@ std::optional<std::string> sign_at_redshift(const SnapshotHeader& header, const 
 }
 
 // For a file whose header has lost its cosmology, or never had a place for one.
-std::optional<std::string> sign_in_particles_alone(const CosmicEpoch& epoch, const Physics& physics,
+std::optional<std::string> sign_in_particles_alone(const Epoch& epoch, const Physics& physics,
                                                    const InputExtent& extent,
                                                    std::span<const Survey::Specimen> specimens) {
   const double side = longest_side(extent);
@@ -268,7 +268,7 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& stated, const
   const bool has_redshift = std::isfinite(redshift) && 1 + 2 * redshift != 1;
   const double tolerance = std::clamp(has_redshift ? std::abs(redshift) / 2 : 1, kRounding, kScaleFactorTolerance);
   const bool time_is_scale_factor = cosmology.redshift && std::abs(header.time * (1 + redshift) - 1) < tolerance;
-  CosmicEpoch epoch =
+  Epoch epoch =
       epoch_at(may_be_scale_factor(header.time) && !is_of_today(header, units) ? header.time : 1, header, units);
   if (has_redshift && time_is_scale_factor) {
     // DICE gives an isolated galaxy such a time, and no box.

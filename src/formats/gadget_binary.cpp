@@ -17,7 +17,7 @@ constexpr uint32_t kLabelLetters = 4;
 
 // Offsets in the header.
 constexpr uint64_t kCounts = 0, kMassTable = 24, kTime = 72, kTotals = 96, kFiles = 124;
-constexpr uint64_t kRedshift = 80, kBoxSize = 128, kOmegaMatter = 136, kOmegaLambda = 144, kHubble = 152;
+constexpr uint64_t kRedshift = 80, kBoxSize = 128, kOmegaMatter = 136, kHubble = 152;
 
 // GADGET-4's header has a count, a total and a mass for each type, of 8 bytes each. These offsets are from their end.
 namespace gadget4 {
@@ -41,8 +41,7 @@ class GadgetBinary : public SnapshotFile {
     } else {
       read_header(take_record("header", kHeaderBytes));
     }
-    if (header_.files == 0) header_.files = 1;    // Old writers leave it unset.
-    header_.cosmology.has_gadgets_header = true;  // SWIFT reads no such file.
+    if (header_.files == 0) header_.files = 1;  // Old writers leave it unset.
     uint64_t count = 0, with_own_mass = 0;
     for (int type = 0; type < kTypes; ++type) {
       first_of_type_[type] = std::exchange(count, count + header_.counts[type]);
@@ -224,8 +223,6 @@ class GadgetBinary : public SnapshotFile {
     header_.hubble = file_.get<double>(at + kHubble);
     header_.cosmology.redshift = file_.get<double>(at + kRedshift);
     header_.cosmology.omega_matter = file_.get<double>(at + kOmegaMatter);
-    if (header_.cosmology.omega_matter != 0) header_.cosmology.omega_lambda = file_.get<double>(at + kOmegaLambda);
-    header_.cosmology.h = header_.hubble;
   }
 
   void read_reals(const Block& block, uint64_t first, std::vector<double>& values) {

@@ -83,37 +83,13 @@ void read_units(const hdf5::Handle& file, SnapshotHeader& header) {
   units.velocity_cm_s = velocity.value_or(time ? units.length_cm / *time : units.velocity_cm_s);
 }
 
-// SWIFT gives a length for each axis.
-bool is_cube(const hdf5::Handle& file) try {
-  const auto sides = hdf5::read_attribute<double>(hdf5::open_child(file, "Header"), "BoxSize");
-  return std::ranges::adjacent_find(sides, std::not_equal_to()) == sides.end();
-} catch (const DataError&) {
-  return true;
-}
-
 // The switch has GADGET's name, or else SWIFT's and PKDGRAV's.
 Cosmology read_cosmology(const hdf5::Handle& file) {
   const std::optional<double> comoving = read_hint(file, {"ComovingIntegrationOn", "Cosmological run"});
-  // In a file for SWIFT, monofonIC states the universe only among its own parameters.
-  const std::optional<hdf5::Handle> of_generator =
-      hdf5::has_child(file, "ICs_parameters") ? std::optional(hdf5::open_child(file, "ICs_parameters")) : std::nullopt;
-  const auto of_universe = [&](std::initializer_list<const char*> attributes) {
-    const std::optional<double> value = read_hint(file, attributes);
-    return value || !of_generator ? value : read_hint(*of_generator, attributes);
-  };
   return {.is_comoving = comoving ? std::optional(*comoving != 0) : std::nullopt,
           .redshift = read_hint(file, {"Redshift"}),
           .scale_factor = read_hint(file, {"Scale-factor", "ExpansionFactor", "ScaleFactor"}),
-          .omega_matter = of_universe({"Omega0", "Omega_Matter", "Omega_m"}).value_or(0),
-          .h = of_universe({"HubbleParam", "h"}).value_or(0),
-          .omega_lambda = of_universe({"OmegaLambda", "Omega_Lambda", "Omega_lambda", "Omega_DE"}),
-          .omega_radiation = of_universe({"OmegaRadiation", "Omega_Radiation", "Omega_r"}),
-          .w0 = of_universe({"w_0"}),
-          .wa = of_universe({"w_a"}),
-          .is_cube = is_cube(file),
-          .has_swifts_units = read_hint(file, {"Unit length in cgs (U_L)"}).has_value(),
-          .has_gadgets_header = read_hint(file, {"Omega0"}) && read_hint(file, {"HubbleParam"}),
-          .is_from_monofonic = of_generator && hdf5::has_attribute(*of_generator, "LPT Order")};
+          .omega_matter = read_hint(file, {"Omega0", "Omega_Matter", "Omega_m"}).value_or(0)};
 }
 
 class GadgetHdf5 : public SnapshotFile {
@@ -157,7 +133,6 @@ class GadgetHdf5 : public SnapshotFile {
     header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
     header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
-    header_.box = read_box_record(file_);
     // Other writers may leave anything in the high words.
     if (header_.provenance && header_.totals) header_.totals = with_high_words(*header_.totals, header);
     header_.doubt = read_doubt(file_);

@@ -4,6 +4,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 
 #include "base/key_values.h"
@@ -15,9 +16,11 @@
 #include "formats/encounter_file.h"
 #include "formats/encounter_with_files.h"
 #include "formats/exported_part.h"
-#include "formats/inspection.h"
+#include "formats/snapshot_reader.h"
+#include "formats/survey.h"
 #include "formats/unit_choice.h"
 #include "formats/weak_kicks.h"
+#include "formats/zero_rows.h"
 #include "world/chunks.h"
 
 namespace driftwell {
@@ -25,6 +28,8 @@ namespace {
 
 constexpr double kFinestAccuracy = 1e-5;  // Forces are summed in single precision.
 constexpr double kCoarsestAccuracy = 0.1;
+// An export keeps its grid while its physics stays within this factor of the GridBasis that the grid was chosen for.
+constexpr double kGridKeptWithinFactor = 16;
 // Older versions keep the grids that they had, so that their runs can be repeated and verified.
 constexpr uint32_t kFirstVersionThatResolvesHeaps = 6;
 constexpr uint32_t kFirstVersionThatResolvesWeakKicks = 6;
@@ -40,6 +45,14 @@ TypeSet softened_types(const Physics& physics) {
   TypeSet types{};
   for (int type = 0; type < kTypes; ++type) types[type] = physics.softening[type] > 0;
   return types;
+}
+
+double smallest_softening(const Physics& physics) {
+  double smallest = INFINITY;
+  for (const double softening : physics.softening) {
+    if (softening > 0) smallest = std::min(smallest, softening);
+  }
+  return smallest;
 }
 
 void check_hole_substeps(const Physics& physics) {
@@ -111,6 +124,27 @@ void note_kept_version(const PhysicsChoices& choices, InitialConditions& initial
                   initial.physics.version, kPhysicsVersion));
 }
 
+// Nothing if a value is off the grid. With `restore` it undoes what SnapshotWriter did, and always gives particles.
+std::optional<Particles> put_on_grid(const Batch& batch, const Grid& grid, bool restore) {
+  Particles particles{.id = batch.id, .type = std::vector<uint8_t>(batch.size(), batch.type), .mass = batch.mass};
+  particles.resize(batch.size());
+  std::atomic<bool> fits = true;
+  const auto settle = [&](std::optional<int64_t> rounded, size_t i, size_t column) {
+    if (!rounded) fits = false;
+    const uint64_t residual = restore && !batch.residual.empty() ? batch.residual[kResidualColumns * i + column] : 0;
+    return static_cast<int64_t>(static_cast<uint64_t>(rounded.value_or(0)) + residual);
+  };
+  for_chunks(batch.size(), [&](Chunk chunk) {
+    for (size_t i = chunk.begin; i < chunk.end; ++i) {
+      for (int axis = 0; axis < 3; ++axis) {
+        particles.position[axis][i] = settle(position_on_grid(grid, axis, batch.position[3 * i + axis]), i, axis);
+        particles.velocity[axis][i] = settle(velocity_on_grid(grid, batch.velocity[3 * i + axis]), i, 3 + axis);
+      }
+    }
+  });
+  return fits || restore ? std::optional(std::move(particles)) : std::nullopt;
+}
+
 GridBasis basis_of(const Physics& physics) {
   GridBasis basis{std::abs(physics.dt), physics.G, external_fall_speed(physics)};
   std::ranges::copy(physics.softening, basis.end() - kTypes);
@@ -130,18 +164,72 @@ bool keep_grid(const Physics& before, const PhysicsChoices& choices, Physics& ph
   return true;
 }
 
-InputError not_isolated(const std::string& ic, const std::string& sign) {
-  return InputError(
-      "{}: it is a cosmological snapshot ({}). A whole box runs with `driftwell evolve --cosmology`, and not yet on a "
-      "pool. For a part of one, pass --cosmological-as-isolated once you have made its coordinates and velocities "
-      "physical",
-      ic, sign);
+// Changes with any value in the batch.
+uint64_t fingerprint(const Batch& batch) {
+  const auto of = [](const auto& values) {
+    return checksum({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(values[0])});
+  };
+  return batch.type + of(batch.id) + 3 * of(batch.mass) + 5 * of(batch.position) + 7 * of(batch.velocity) +
+         9 * of(batch.residual);
+}
+
+// What a first pass over a file finds.
+struct Inspection {
+  Survey survey;
+  uint64_t fingerprint = 0;
+  bool unedited_export = false;
+  std::vector<std::string> notes;
+};
+
+Inspection inspect(const ParticleSource& reader, const std::string& ic, const PhysicsChoices& choices,
+                   const Physics& physics) {
+  const std::optional<Provenance>& provenance = reader.header().provenance;
+  Inspection found;
+  DuplicateFinder duplicates;
+  Tally restored;
+  ZeroRowFinder zero_rows(reader.header().counts, physics);
+  std::optional<std::string> unwritten;
+  TypeSet remarked{};
+  const auto add = [&](const Batch& batch) {
+    found.survey.add(batch);
+    found.fingerprint += fingerprint(batch);
+    duplicates.add(batch.id);
+    zero_rows.add(batch);
+    if (provenance) restored += tally(*put_on_grid(batch, provenance->physics.grid, true));
+  };
+  reader.read(add, [&](const std::filesystem::path& file) {
+    if (const auto rows = zero_rows.find(); rows && !unwritten) unwritten = fmt::format("{}: {}", file.string(), *rows);
+    for (int type = 0; type < kTypes; ++type) {
+      const std::optional<std::string> remark = zero_rows.remark(type);
+      if (!remark || std::exchange(remarked[type], true)) continue;
+      found.notes.push_back(
+          fmt::format("{}: {}; if that is not meant, the table was only half written", file.string(), *remark));
+    }
+  });
+  found.unedited_export = provenance && restored.state == provenance->digest;
+  if (reader.header().is_unclosed && !found.unedited_export && !choices.accept_unclosed) {
+    throw InputError(
+        "{}: its writer has not closed {}, so values may be missing: wait for that program, or write the file again; "
+        "pass --accept-unclosed if it is whole",
+        ic, reader.header().files > 1 ? "all of its files" : "it");
+  }
+  if (const auto id = duplicates.find()) throw InputError("{}: duplicate particle ID {}: IDs must be unique", ic, *id);
+  if (found.unedited_export || choices.accept_zero_rows) {
+    found.notes.clear();
+  } else if (unwritten) {
+    throw InputError("{}, as in a table that was only half written; pass --accept-zero-rows if they are meant",
+                     *unwritten);
+  }
+  return found;
 }
 
 void require_isolated(const std::string& ic, const SnapshotHeader& header, const InputExtent& extent, Survey& survey,
                       InitialConditions& initial) {
   if (const auto sign = sign_of_cosmology(header, initial.units, initial.physics, extent, survey.specimens())) {
-    throw not_isolated(ic, *sign);
+    throw InputError(
+        "{}: it is a cosmological snapshot ({}), and Driftwell has no expansion and no periodic box; pass "
+        "--cosmological-as-isolated once you have made its coordinates and velocities physical",
+        ic, *sign);
   }
   if (!may_be_cut_from_a_box(header, initial.units, extent)) return;
   initial.notes.push_back(fmt::format(
@@ -218,8 +306,11 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
   const SnapshotHeader& header = reader.header();
   const std::optional<Physics> exported = header.provenance ? std::optional(header.provenance->physics) : std::nullopt;
   const bool gas_accepted_before = exported && exported->softening[0] > 0;
-  if (!gas_accepted_before) require_no_gas(ic, header, choices);
-  if (header.box && !choices.cosmological_as_isolated) throw not_isolated(ic, "Driftwell wrote it for a periodic box");
+  if (header.counts[0] > 0 && !choices.gas_as_collisionless && !gas_accepted_before) {
+    throw InputError(
+        "{}: it has {} gas particles, and Driftwell has gravity only; pass --gas-as-collisionless to take them so", ic,
+        header.counts[0]);
+  }
   TypeSet present{};
   for (int type = 0; type < kTypes; ++type) present[type] = header.counts[type] > 0;
   InitialConditions initial{.physics = settle_physics(choices, exported, present), .start_time = header.time};
@@ -340,14 +431,6 @@ InitialConditions open_encounter_with_files(const std::string& ic, const ModelIn
 }
 
 }  // namespace
-
-double smallest_softening(const Physics& physics) {
-  double smallest = INFINITY;
-  for (const double softening : physics.softening) {
-    if (softening > 0) smallest = std::min(smallest, softening);
-  }
-  return smallest;
-}
 
 void read_model(const Model& model, const Physics& physics, const InitialConditions::Sink& sink) {
   const size_t block_size = model.count() / model.blocks() + 1;

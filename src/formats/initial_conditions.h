@@ -16,12 +16,6 @@
 
 namespace driftwell {
 
-// An export keeps its grid while its physics stays within this factor of the GridBasis that the grid was chosen for.
-constexpr double kGridKeptWithinFactor = 16;
-
-// Of the types that are present.
-double smallest_softening(const Physics& physics);
-
 // What the user asked for. Models and Driftwell's own snapshots supply whatever is left out.
 struct PhysicsChoices {
   std::optional<std::array<double, kTypes>> softening;

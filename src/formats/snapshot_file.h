@@ -8,7 +8,6 @@
 #include <optional>
 #include <vector>
 
-#include "formats/box_record.h"
 #include "formats/doubt.h"
 #include "formats/provenance.h"
 #include "formats/units.h"
@@ -25,14 +24,6 @@ struct Cosmology {
   std::optional<double> scale_factor;  // If the header has one besides its time.
   double omega_matter = 0;
   bool is_tipsy = false;  // That format has a convention in place of these fields.
-
-  // Only a box needs the rest: see box_meaning.h.
-  double h = 0;
-  std::optional<double> omega_lambda, omega_radiation, w0, wa;
-  bool is_cube = true;
-  bool has_swifts_units = false;
-  bool has_gadgets_header = false;
-  bool is_from_monofonic = false;
 };
 
 struct SnapshotHeader {
@@ -49,7 +40,6 @@ struct SnapshotHeader {
   std::array<double, kTypes> mass_table{};  // The mass of every particle of a type, or 0.
   Doubt doubt = Doubt::none;                // A pool has marked it as a step that is not sound.
   bool is_unclosed = false;                 // Its writer has not closed it, or one of its files.
-  std::optional<BoxRecord> box;
 };
 
 // Particles of one type. Nothing in it has been checked but the lengths.

@@ -131,14 +131,13 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
     const SnapshotHeader& other = file->header();
     const std::optional<TypeCounts> its_totals = stated_totals(other);
     if (!totals) totals = its_totals;
-    const char* differs = other.time != header_.time           ? "time"
-                          : other.files != header_.files       ? "number of files"
-                          : its_totals && its_totals != totals ? "total counts"
-                          : other.units != header_.units       ? "units"
-                          : other.hubble != header_.hubble     ? "Hubble parameter"
-                          : other.provenance != header_.provenance || other.box != header_.box
-                              ? "digest, step or physics"
-                              : nullptr;
+    const char* differs = other.time != header_.time               ? "time"
+                          : other.files != header_.files           ? "number of files"
+                          : its_totals && its_totals != totals     ? "total counts"
+                          : other.units != header_.units           ? "units"
+                          : other.hubble != header_.hubble         ? "Hubble parameter"
+                          : other.provenance != header_.provenance ? "digest, step or physics"
+                                                                   : nullptr;
     if (differs)
       throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "formats/box_size.h"
-#include "formats/box_snapshot.h"
 #include "formats/destination.h"
 #include "formats/snapshot_file.h"
 #include "formats/split_replacement.h"
@@ -21,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Each analysis tool looks for the units in a different place, so they are written in all of those places.
-void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Units& units, bool is_over_h) {
+void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Units& units) {
   const hdf5::Handle group = hdf5::create_group(file, "Units");
   for (const hdf5::Handle* place : {&header, &group}) {
     hdf5::write_scalar(*place, "UnitLength_in_cm", units.length_cm);
@@ -29,15 +28,14 @@ void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Uni
     hdf5::write_scalar(*place, "UnitVelocity_in_cm_per_s", units.velocity_cm_s);
   }
   hdf5::write_scalar(group, "UnitTime_in_s", units.time_s());
-  // yt assumes GADGET's usual units, and reads the header's only from files that bear this mark of AREPO's dialect.
-  if (units != Units{}) hdf5::write_scalar<int32_t>(hdf5::create_group(file, "Config"), "VORONOI", 1);
-  if (is_over_h) return;  // SWIFT's units have no such factor.
   // These are SWIFT's names, and it stores each as an array of one value.
   hdf5::write_attribute<double>(group, "Unit length in cgs (U_L)", {units.length_cm});
   hdf5::write_attribute<double>(group, "Unit mass in cgs (U_M)", {units.mass_g});
   hdf5::write_attribute<double>(group, "Unit time in cgs (U_t)", {units.time_s()});
   hdf5::write_attribute<double>(group, "Unit current in cgs (U_I)", {1.0});
   hdf5::write_attribute<double>(group, "Unit temperature in cgs (U_T)", {1.0});
+  // yt assumes GADGET's usual units, and reads the header's only from files that bear this mark of AREPO's dialect.
+  if (units != Units{}) hdf5::write_scalar<int32_t>(hdf5::create_group(file, "Config"), "VORONOI", 1);
 }
 
 // GADGET-4 reads a total of 64 bits and no high word, and SWIFT adds the high word to such a total. So a large total is
@@ -62,36 +60,24 @@ void require_name_for_parts(const fs::path& path) {
       stem, path.filename().string());
 }
 
-void write_epoch(const hdf5::Handle& header, const SnapshotHeader& contents) {
-  const Universe universe = contents.box ? contents.box->state.physics.universe : Universe{};
-  hdf5::write_scalar(header, "Time", contents.time);
-  hdf5::write_scalar(header, "Redshift", contents.box ? redshift_at(contents.time) : 0);
-  hdf5::write_scalar(header, "Omega0", universe.omega_matter);
-  hdf5::write_scalar(header, "OmegaLambda", universe.omega_lambda);
-  hdf5::write_scalar(header, "HubbleParam", universe.h);
-  if (!contents.box)
-    return hdf5::write_scalar(header, "Time_GYR", contents.time * contents.units->time_s() / kSecondsInGigayear);
-  hdf5::write_scalar(header, "OmegaRadiation", universe.omega_radiation);
-  hdf5::write_scalar(header, "w_0", universe.w0);
-  hdf5::write_scalar(header, "w_a", universe.wa);
-  hdf5::write_scalar<int32_t>(header, "ComovingIntegrationOn", 1);
-}
-
 void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
   const hdf5::Handle header = hdf5::create_group(file, "Header");
   hdf5::write_attribute(header, "NumPart_ThisFile",
                         std::vector<int64_t>(contents.counts.begin(), contents.counts.end()));
   write_totals(header, *contents.totals);
-  hdf5::write_attribute(header, "MassTable", std::vector(contents.mass_table.begin(), contents.mass_table.end()));
+  hdf5::write_attribute(header, "MassTable", std::vector<double>(kTypes));
   hdf5::write_scalar(header, "NumFilesPerSnapshot", static_cast<int32_t>(contents.files));
-  write_epoch(header, contents);
+  hdf5::write_scalar(header, "Time", contents.time);
+  hdf5::write_scalar(header, "Time_GYR", contents.time * contents.units->time_s() / kSecondsInGigayear);
   hdf5::write_scalar(header, "BoxSize", contents.box_size);
+  for (const char* name : {"Redshift", "Omega0", "OmegaLambda"}) hdf5::write_scalar(header, name, 0.0);
+  hdf5::write_scalar(header, "HubbleParam", 1.0);
   for (const char* name : {"Flag_Sfr", "Flag_Cooling", "Flag_StellarAge", "Flag_Metals", "Flag_Feedback"}) {
     hdf5::write_scalar<int32_t>(header, name, 0);
   }
   hdf5::write_scalar<int32_t>(header, "Flag_DoublePrecision", 1);
-  write_units(file, header, *contents.units, contents.box.has_value());
-  contents.box ? write_box_record(file, *contents.box) : write_provenance(file, *contents.provenance);
+  write_units(file, header, *contents.units);
+  write_provenance(file, *contents.provenance);
 }
 
 // The number of files of the snapshot to which this file belongs, or 0 unless Driftwell has written it.
@@ -100,7 +86,7 @@ uint64_t parts_of_own_snapshot(const fs::path& part) {
   if (!fs::is_regular_file(part, ignored)) return 0;
   try {
     const std::unique_ptr<SnapshotFile> file = open_gadget_hdf5(part);
-    if (file && (file->header().provenance || file->header().box)) return std::max<int64_t>(file->header().files, 0);
+    if (file && file->header().provenance) return std::max<int64_t>(file->header().files, 0);
   } catch (const DataError& error) {
     spdlog::debug("{}: {}", part.string(), error.what());
   }
@@ -260,20 +246,13 @@ class SnapshotWriter::Files {
   SnapshotHeader header(size_t number) const {
     const SnapshotWhole whole =
         options_.whole.value_or(SnapshotWhole{static_cast<int64_t>(counts_.size()), totals_, digest_});
-    SnapshotHeader contents{counts_[number],
-                            whole.totals,
-                            whole.files,
-                            options_.time,
-                            options_.units,
-                            Provenance{options_.physics, options_.step.value, whole.digest},
-                            box_size_of_snapshot(low_, high_, options_.box_size)};
-    if (options_.box) {
-      contents.provenance.reset();
-      contents.box = options_.box->record;
-      contents.box_size = contents.box->state.physics.side;
-      contents.mass_table = options_.box->mass_table;
-    }
-    return contents;
+    return {counts_[number],
+            whole.totals,
+            whole.files,
+            options_.time,
+            options_.units,
+            Provenance{options_.physics, options_.step.value, whole.digest},
+            box_size_of_snapshot(low_, high_, options_.box_size)};
   }
 
   std::optional<fs::path> path_;
@@ -290,12 +269,6 @@ class SnapshotWriter::Files {
   std::array<std::optional<TypeWriter>, kTypes> groups_;
   uint64_t in_file_ = 0;
 };
-
-void require_writable_snapshot(const fs::path& path, const SnapshotOptions& options, uint64_t count) {
-  const SnapshotWriter trial(path, options);
-  const uint64_t each = options.particles_per_file;
-  for (uint64_t part = 1; each > 0 && part * each < count; ++part) require_replaceable_part(path, part);
-}
 
 SnapshotWriter::SnapshotWriter(const fs::path& path, const SnapshotOptions& options) try
     : files_(std::make_unique<Files>(path, options)) {

@@ -14,8 +14,6 @@
 
 namespace driftwell {
 
-struct BoxHeader;
-
 struct SnapshotFields {
   bool coordinates = true;
   bool velocities = true;
@@ -48,10 +46,9 @@ struct SnapshotOptions {
   // If not 0, "name.hdf5" is written as "name.0.hdf5", "name.1.hdf5" and so on, each with this many particles at most.
   uint64_t particles_per_file = 0;
   std::optional<SnapshotWhole> whole;
-  bool durable = true;                   // If false, `finish` does not wait for the disk.
-  std::string doubt;                     // Why the step is not sound, or nothing.
-  size_t buffered_particles = 1 << 16;   // Of each type. Each takes up to 150 bytes.
-  std::shared_ptr<const BoxHeader> box;  // Null unless space is periodic: see box_snapshot.h.
+  bool durable = true;                  // If false, `finish` does not wait for the disk.
+  std::string doubt;                    // Why the step is not sound, or nothing.
+  size_t buffered_particles = 1 << 16;  // Of each type. Each takes up to 150 bytes.
 };
 
 // yt computes the smoothing lengths that a file lacks, but fails to store them unless its name ends in ".hdf5".
@@ -62,9 +59,6 @@ std::filesystem::path part_of_snapshot(std::filesystem::path path, uint64_t numb
 // Throws InputError if that part would replace a file that was not named. The first part is what `path` names, and the
 // other parts of an earlier snapshot go with it. So does a snapshot in one file at `path`, if Driftwell has written it.
 void require_replaceable_part(const std::filesystem::path& path, uint64_t number);
-
-// Throws InputError unless a snapshot of so many particles could be written there. It leaves nothing behind.
-void require_writable_snapshot(const std::filesystem::path& path, const SnapshotOptions& options, uint64_t count);
 
 // Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.
 // Throws InputError if the path cannot be created or does not suit a split snapshot, and DiskError after that.

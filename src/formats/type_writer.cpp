@@ -1,7 +1,6 @@
 #include "formats/type_writer.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 
 #include "dynamics/external_field.h"
@@ -16,33 +15,6 @@ namespace {
 
 int64_t residual(int64_t exact, std::optional<int64_t> rounded) {
   return static_cast<int64_t>(static_cast<uint64_t>(exact) - static_cast<uint64_t>(rounded.value_or(0)));
-}
-
-Vector unrounded(const Physics& physics, const Force& force) {
-  const double unit = force_units(physics).acceleration;
-  return {force.acceleration[0] * unit, force.acceleration[1] * unit, force.acceleration[2] * unit};
-}
-
-// GADGET-4 and AREPO say of each table of a box by which powers of a and h, and of their units, it becomes physical.
-void write_scaling(const hdf5::Handle& table, const std::string& name, const Units& units) {
-  struct Powers {
-    double a, h, length, mass, velocity;
-  };
-  static const std::map<std::string, Powers> kPowers{{"Coordinates", {1, -1, 1, 0, 0}},
-                                                     {"Velocities", {0.5, 0, 0, 0, 1}},
-                                                     {"Masses", {0, -1, 0, 1, 0}},
-                                                     {"Acceleration", {-2, 1, -1, 0, 2}},
-                                                     {"Potential", {-1, 0, 0, 0, 2}}};
-  if (!kPowers.contains(name)) return;
-  const Powers& powers = kPowers.at(name);
-  hdf5::write_scalar(table, "a_scaling", powers.a);
-  hdf5::write_scalar(table, "h_scaling", powers.h);
-  hdf5::write_scalar(table, "length_scaling", powers.length);
-  hdf5::write_scalar(table, "mass_scaling", powers.mass);
-  hdf5::write_scalar(table, "velocity_scaling", powers.velocity);
-  hdf5::write_scalar(table, "to_cgs",
-                     std::pow(units.length_cm, powers.length) * std::pow(units.mass_g, powers.mass) *
-                         std::pow(units.velocity_cm_s, powers.velocity));
 }
 
 }  // namespace
@@ -80,10 +52,10 @@ void TypeWriter::add(const Particles& particles, std::span<const Force> forces, 
   const ExternalForce external = external_force(options_.physics, particles, index);
   if (fields.acceleration) {
     require_finite(forces[index], particles.id[index]);
-    const Vector applied =
-        options_.box ? unrounded(options_.physics, forces[index])
-                     : Motion(options_.physics).applied(forces[index], external.acceleration, options_.run_size);
-    accelerations_.insert(accelerations_.end(), applied.begin(), applied.end());
+    for (const double component :
+         Motion(options_.physics).applied(forces[index], external.acceleration, options_.run_size)) {
+      accelerations_.push_back(component);
+    }
   }
   if (fields.potential) potentials_.push_back(forces[index].potential * potential_unit_ + external.potential);
 }
@@ -95,7 +67,6 @@ void TypeWriter::write(const char* name, size_t columns, std::vector<T>& values,
   if (!tables_.contains(name)) {
     const bool can_grow = written_ > 0 || !last;  // A small group is stored plainly, with no half-empty chunks.
     tables_.emplace(name, hdf5::Table::create<T>(group_, name, written_ + buffered_, columns, can_grow));
-    if (options_.box) write_scaling(tables_.at(name).dataset(), name, options_.units);
   }
   tables_.at(name).write<T>(written_, values);
   values.clear();

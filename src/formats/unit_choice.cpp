@@ -81,15 +81,6 @@ InputUnits units_in(const SnapshotHeader& header) {
   return {header.units.value_or(Units{}), header.stated_units, header.hubble};
 }
 
-Units units_beside_a_run(const InputUnits& input, const Units& run, const PhysicsChoices& choices) {
-  std::vector<std::string> notes;
-  const double hubble = choices.unit_length_cm && choices.unit_mass_g ? 1 : usable_hubble(input.hubble, notes);
-  if (hubble != 1) return divided_by(hubble, input.units);
-  return {input.stated.length ? input.units.length_cm : run.length_cm,
-          input.stated.mass ? input.units.mass_g : run.mass_g,
-          input.stated.velocity ? input.units.velocity_cm_s : run.velocity_cm_s};
-}
-
 Units settle_units(const InputUnits& input, const PhysicsChoices& choices, double G, std::vector<std::string>& notes) {
   const Units::Fixed fixed{.length = input.stated.length || choices.unit_length_cm,
                            .mass = input.stated.mass || choices.unit_mass_g,

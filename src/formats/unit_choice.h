@@ -35,10 +35,6 @@ Units units_of_input(const std::string& ic, const PhysicsChoices& choices);
 Units settle_galaxy_units(const std::string& file, const InputUnits& input, const ModelInUnits& encounter,
                           const PhysicsChoices& choices, std::vector<std::string>& notes);
 
-// The units of a file whose particles join a run. Those that it does not state are the run's, unless it has a Hubble
-// parameter: then they are what they would be for the file alone. Flags for both length and mass overrule that h.
-Units units_beside_a_run(const InputUnits& input, const Units& run, const PhysicsChoices& choices);
-
 // Returns the value of a flag if it is positive and finite.
 double positive(const char* flag, double value);
 

@@ -3,7 +3,6 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "cluster/catalog/accuracy_marks.h"
-#include "cluster/catalog/edits.h"
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
@@ -50,12 +49,10 @@ std::string stage_text(const pb::ClusterConfig& config, const pb::Run& run, cons
 Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
   if (run.parent_name().empty()) return nullptr;
   const pb::Run* parent = find_run(config, run.parent());
-  Json json{{"name", run.parent_name()},
-            {"id", parent && !parent->hidden() ? Json(run_id_text(parent->id())) : Json()},
-            {"step", run.first_step()},
-            {"digest", from_wire(run.has_parent_tally() ? run.parent_tally() : run.initial()).state.hex()}};
-  if (is_edited(run)) json.update({{"added", particles_added_by(run)}, {"removed", selection_removed_by(run)}});
-  return json;
+  return {{"name", run.parent_name()},
+          {"id", parent && !parent->hidden() ? Json(run_id_text(parent->id())) : Json()},
+          {"step", run.first_step()},
+          {"digest", from_wire(run.has_parent_tally() ? run.parent_tally() : run.initial()).state.hex()}};
 }
 
 std::vector<uint64_t> branch_steps(const pb::ClusterConfig& config, const pb::Run& run) {

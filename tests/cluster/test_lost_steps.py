@@ -81,10 +81,10 @@ def finish_two_runs(start_pool, *flags):
     return runs
 
 
-def spoil_a_slice_of_the_upload(pool, step=0):
+def spoil_a_slice_of_the_upload(pool):
     """Flips a bit in every copy. Each server finds that out when it next checks its disk."""
     disks = {server: Disk(server.dir) for server in pool.servers}
-    name = next(name for disk in disks.values() for name in disk.bases if (name.step, name.epoch) == (step, 0))
+    name = next(name for disk in disks.values() for name in disk.bases if (name.step, name.epoch) == (0, 0))
     for server, disk in disks.items():
         for path in (server.dir / "store").glob("slices.*") if name in disk.bases else []:
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
@@ -154,29 +154,6 @@ def test_a_branch_on_another_grid_gets_its_first_step_back_from_its_parent(start
     runs.operate("stop", "--run", "ahead")
     assert runs.wait_for("c")["digest"] == evolve_digests(tmp_path / "10.hdf5", 5, *physics)[5]
     wait_until_whole(runs.pool)
-
-
-def test_an_edited_branch_starts_among_faults_and_gets_its_first_step_back_from_its_own_steps(start_pool, tmp_path):
-    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 20, "--keep-every", 10, *POOL))
-    runs.wait_for("a")
-    added = cloud(50, 7)
-    added.id += 1000
-    holders_of_a_slice(runs.pool, 10).pop().kill()
-    done = runs.operate("submit", "--branch", 10, "--name", "c", "--steps", 210, "--keep-every", 100, "--json",
-                        "--remove", "sample=0.5", "--add", write_hdf5(tmp_path / "added.hdf5", added))
-    run = int(json.loads(done.stdout)["id"], 16)
-    kill_at_once(runs.pool.servers)
-    assert min(map(len, holders_of(runs.pool, 10, run))) >= 3, "it is confirmed only with the copies of an upload"
-    for server in runs.pool.servers:
-        server.start()
-    last = runs.wait_for("c")["digest"]
-    wait_until_whole(runs.pool)
-
-    spoil_a_slice_of_the_upload(runs.pool, 10)
-    wait_for_alert(runs.pool, "First step 10 of run c is lost")
-    wait_until_whole(runs.pool)
-    runs.export(tmp_path / "first.hdf5", "--run", "c", "--step", 10)
-    assert evolve_digests(tmp_path / "first.hdf5", 200)[-1] == last
 
 
 def test_an_upload_is_confirmed_only_with_three_copies(start_pool, tmp_path):

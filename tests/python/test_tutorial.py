@@ -63,24 +63,3 @@ def test_the_satellite_tutorial(start_pool, tmp_path):
     printed = script(draw.replace("URL", pool.servers[0].url).split(), DRIFTWELL_TOKEN=pool.token)
     assert float(re.search(r"ends (\S+) kpc", printed)[1]) < 1
     assert Image.open(tmp_path / "stream.png").getbbox()
-
-
-def test_the_stream_tutorial(start_pool, tmp_path):
-    text = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/using/stream-tutorial.md").read_text(), re.DOTALL))
-    run, _, draw = text.splitlines()
-    for written, actual in {"n=60000": "n=3000", "--dt 0.002 --substeps 50": "--dt 0.004 --substeps 25",
-                            "examples/": f"{ROOT}/examples/", "driftwell run --dir lmc": ""}.items():
-        assert written in run
-        run = run.replace(written, actual)
-    pool = start_pool(*shlex.split(run))
-    pool.wait_for_step(0)
-    script, *arguments = draw.replace("URL", pool.servers[0].url).split()
-    environment = {"DRIFTWELL_TOKEN": pool.token, "DRIFTWELL_POOL": str(pool.dir), "DRIFTWELL": str(program.BINARY),
-                   "PYTHONPATH": ROOT / "python"}
-    printed = subprocess.run([sys.executable, ROOT / script, *arguments], check=True, timeout=program.TIMEOUT_S,
-                             env={**os.environ, **environment}, cwd=tmp_path, text=True, stdout=subprocess.PIPE).stdout
-    assert float(re.search(r"pole by (\S+) degrees", printed)[1]) > 3
-    assert Image.open(tmp_path / "stream.png").getbbox()
-    host, stream, control = (driftwell.connect(pool.servers[0].url, pool.token, run=name).at(20)
-                             for name in ("lmc", "stream", "control"))
-    assert stream.record()["n"] == host.record()["n"] + 2000 == control.record()["n"] + host.sums(galaxy=2)["count"]

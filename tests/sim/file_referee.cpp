@@ -83,8 +83,8 @@ std::string lack_of_snapshots(World& world, Referee& referee) {
     std::map<uint64_t, Writings> snapshots = snapshots_of(run.id(), members_of(world, referee));
     const uint64_t end = std::min(run.end(), run.end_at_deletion);
     const std::set<Step> skipped = skipped_for_lack_of_room(referee, run.id());
-    // A branch shares its first step with its parent, unless it has edited that.
-    for (uint64_t step = run.first() + (run.job.run.parent() != 0 && !run.job.uploaded() ? 1 : 0); step < end; ++step) {
+    // A branch shares its first step with its parent.
+    for (uint64_t step = run.first() + (run.job.run.parent() != 0 ? 1 : 0); step < end; ++step) {
       if (step % period != 0 || skipped.contains({step})) continue;
       if (const size_t copies = copies_of(snapshots[step], run.expected(step).tally); copies < 2)
         return fmt::format("the snapshot of step {} of {} has {} of 2 copies", step, run.name(), copies);

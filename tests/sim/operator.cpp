@@ -2,7 +2,6 @@
 
 #include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/submitters.h"
-#include "query/step_edit.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -70,8 +69,7 @@ std::vector<SliceRecord> Operator::slices_of(const Job& job) {
     slices[stray.range].push_back(job.initial.get(stray.index));
   std::vector<SliceRecord> records;
   for (SliceId id = 0; id < slices.size(); ++id) {
-    const SliceInfo info{
-        id, {job.run.id(), {job.run.first_step()}, {}}, cuts.starts()[id], tally(slices[id]), bounds(slices[id])};
+    const SliceInfo info{id, {job.run.id(), {}, {}}, cuts.starts()[id], tally(slices[id]), bounds(slices[id])};
     records.push_back({info, std::nullopt, share(pack(slices[id]))});
   }
   return records;
@@ -186,37 +184,9 @@ void Operator::branch() {
   submit(run);
 }
 
+// With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
 RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double share, const std::string& submitter,
                                 int least_copies) {
-  return runs_.add(job_of_branch(parent, step, share, submitter, least_copies));
-}
-
-// The holders of the parent's slices store the edited ones just as they store an upload, and the pool sees no more.
-RunRecord& Operator::submit_edited_branch(const RunRecord& parent, uint64_t step, bool advances) {
-  constexpr size_t kMostAdded = 5;
-  constexpr uint64_t kNewIds = uint64_t{1} << 62;
-  Job job = job_of_branch(parent, step, choose_share(), "", 0);
-  const Tally before = tally(job.initial);
-  StepEdit edit{.removal = "sample=0.33", .sample_salt = before.identity};
-  for (size_t i = 0; i < std::min(kMostAdded, job.initial.size()); ++i) {
-    Particle tracer = job.initial.get(i);
-    tracer.id = kNewIds + branches_ * kMostAdded + i;
-    tracer.mass = 0;
-    edit.added.push_back(tracer);
-  }
-  job.initial = edited(job.initial, job.physics.grid, edit);
-  *job.run.mutable_parent_tally() = to_wire(before);
-  *job.run.mutable_initial() = to_wire(tally(job.initial));
-  if (!advances) job.run.set_last_step(step);
-  RunRecord& run = runs_.add(std::move(job));
-  to_upload_[run.id()] = slices_of(run.job);
-  submit(run);
-  return run;
-}
-
-// With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
-Job Operator::job_of_branch(const RunRecord& parent, uint64_t step, double share, const std::string& submitter,
-                            int least_copies) {
   Job job = parent.job;
   job.run.set_share(share);
   job.initial = Reference::particles_after(job.physics, job.initial, step - parent.first());
@@ -229,14 +199,13 @@ Job Operator::job_of_branch(const RunRecord& parent, uint64_t step, double share
   job.run.set_copies(std::max(chance_.among({0, 0, 3}), least_copies));
   job.run.clear_model();
   job.run.clear_initial();
-  job.run.clear_parent_tally();
   job.run.clear_last_step();
   job.run.set_submitter(submitter);
   if (!submitter.empty()) {  // The pool refuses a submitter's run that has no end, or is audited more.
     job.run.set_last_step(UINT32_MAX);
     job.run.set_audit_share(std::min(job.run.audit_share(), 0.1));
   }
-  return job;
+  return runs_.add(std::move(job));
 }
 
 RunRecord& Operator::upload_only(Job job) {

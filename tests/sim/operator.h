@@ -36,8 +36,6 @@ class Operator {
   // Only records the branch, so that the caller can set what it replaces before it is submitted.
   RunRecord& add_branch(const RunRecord& parent, uint64_t step, double share = 0, const std::string& submitter = "",
                         int least_copies = 0);
-  // Submits a branch that drops a third of the particles and adds a few. Without `advances` it has only its first step.
-  RunRecord& submit_edited_branch(const RunRecord& parent, uint64_t step, bool advances = true);
   void submit(RunRecord& run);
   // Uploads the job's particles, and stops before the submission.
   RunRecord& upload_only(Job job);
@@ -53,8 +51,6 @@ class Operator {
  private:
   using OnReply = std::function<void(const pb::Reply&)>;
 
-  Job job_of_branch(const RunRecord& parent, uint64_t step, double share, const std::string& submitter,
-                    int least_copies);
   std::vector<SliceRecord> slices_of(const Job& job);
   void ask_and_listen(const pb::Command& command, OnReply on_reply);
 

@@ -337,7 +337,7 @@ bool Referee::can_go_on(RunRecord& run, Autopsy& rest, bool one_machine) {
   if (!run.has_started()) {
     // Until its first step is shown, each uploaded slice has one copy.
     RunRecord* parent = runs_.find(run.job.run.parent());
-    return !run.job.uploaded() && (!parent || (one_machine && rest.copies(*parent, run.first()) > 0));
+    return parent ? one_machine && rest.copies(*parent, run.first()) > 0 : !run.job.uploaded();
   }
   if (one_machine) return rest.copies(run, run.end() - 1) > 0;
   const std::optional<Step> checkpoint = newest_checkpoint(*config_, run.id());

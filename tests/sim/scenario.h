@@ -37,7 +37,7 @@ struct Job {
   Particles initial;
 
   // Its particles are put in the servers' stores, and not made by them from a model.
-  bool uploaded() const { return run.model().empty() && (run.parent() == 0 || run.has_initial()); }
+  bool uploaded() const { return run.model().empty() && run.parent() == 0; }
 };
 
 struct Scenario {

@@ -198,39 +198,6 @@ class Stage : Actors {
     advance(grandchild, 20);
   }
 
-  // Faults strike while an edited branch starts. It is then edited again, and must outlive both of its ancestors.
-  void edit_branches_in_a_storm() {
-    advance(run_, 12);
-    RunRecord& child = admin.submit_edited_branch(run_, run_.job.run.keep_every());
-    for (int round = 0; round < 4; ++round) {
-      faults.strike();
-      world.timeline.run(world.timeline.chance.skewed(0s, 2s));
-    }
-    faults.heal();
-    await("start the branch", [&] {
-      admin.vouch_for_sound_disks();
-      admin.focus_on(&child);
-      return child.has_advanced() && referee.all_repaired();
-    });
-    RunRecord& grandchild = admin.submit_edited_branch(child, child.first());
-    advance(grandchild, 4);
-    for (RunRecord* ancestor : {&run_, &child}) admin.delete_unless_last(*ancestor);
-    await("delete the ancestors", [&] { return admin.outstanding().empty(); });
-    advance(grandchild, 12);
-  }
-
-  // The same loss as in `lose_upload`. The parent still has the step, but with other particles, so that is no way back.
-  void lose_edited_step() {
-    advance(run_, 2);
-    RunRecord& branch = admin.submit_edited_branch(run_, 0, /*advances=*/false);
-    await("copy the edited step", [&] {
-      admin.set_state(run_.id(), pb::Run::PAUSED);
-      return branch.has_started() && referee.unrepaired().empty();
-    });
-    faults.give_empty_disks(holders_of_a_slice(branch, 0));
-    await("say that the step is lost for good", [&] { return is_blocked(referee.config(), branch.id()); });
-  }
-
   // The leader is paused and cut off, and the others go on. When it wakes it still believes that it leads, and must not
   // deny the steps that it has missed.
   void wake_replaced_leader() {
@@ -1662,10 +1629,8 @@ class Stage : Actors {
     });
   }
 
-  std::vector<Host*> holders_of_a_slice(uint64_t step) { return holders_of_a_slice(run_, step); }
-
-  std::vector<Host*> holders_of_a_slice(const RunRecord& run, uint64_t step) {
-    const HostSet ids = Autopsy(world).holders_of_a_slice(run.id(), {step});
+  std::vector<Host*> holders_of_a_slice(uint64_t step) {
+    const HostSet ids = Autopsy(world).holders_of_a_slice(run_.id(), {step});
     require(!ids.empty(), "step {} is not stored", step);
     std::vector<Host*> holders;
     for (Host& host : world.hosts) {
@@ -2069,8 +2034,6 @@ const std::map<std::string, Situation>& situations() {
         }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
-      {"edited-branches", {&Stage::edit_branches_in_a_storm}},
-      {"lost-edited-step", {&Stage::lose_edited_step, [](Scenario& scenario) { set_up_labs(scenario, 7, 0); }}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
       {"replay-just-after-a-cut", {&Stage::replay_step_just_after_a_cut}},
       {"no-leader", {&Stage::ask_without_a_leader, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},

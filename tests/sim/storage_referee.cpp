@@ -145,12 +145,12 @@ void StorageReferee::check_loss_alert(const pb::Alert& alert) {
   }
 }
 
-// Any whole step leads to every other, forward or backward, and a copied first step is also a step of the parent.
+// Any whole step leads to every other, forward or backward, and a branch's first step is also a step of its parent.
 bool StorageReferee::can_be_recomputed(Autopsy& disks, RunRecord& run) {
   const auto is_source = [&](const Owed& owed) { return owed.run == &run && disks.copies(run, owed.step) > 0; };
   if (!run.job.run.model().empty() || std::ranges::any_of(lasting_steps(), is_source)) return true;
   RunRecord* parent = runs_.find(run.job.run.parent());
-  return parent && !run.job.uploaded() && can_be_recomputed(disks, *parent);
+  return parent && can_be_recomputed(disks, *parent);
 }
 
 void StorageReferee::check_kept_list(const RunRecord& run) {

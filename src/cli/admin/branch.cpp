@@ -4,7 +4,6 @@
 
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
-#include "cluster/catalog/edits.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/hold_restoration.h"
 #include "query/answers/snapshots.h"
@@ -28,8 +27,8 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_state_order();
   settings.clear_last_step_order();
   forget_earlier_snapshot_periods(settings);
-  for (const char* label : {kKeepingBeginsLabel, kKeptEarlierLabel, kRemovedLabel, kAddedLabel})
-    settings.mutable_labels()->erase(label);
+  settings.mutable_labels()->erase(kKeepingBeginsLabel);
+  settings.mutable_labels()->erase(kKeptEarlierLabel);
   return settings;
 }
 

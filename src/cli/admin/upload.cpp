@@ -42,8 +42,14 @@ std::map<std::string, std::string> states_of_servers(RemotePool& pool) {
 class Uploader {
  public:
   Uploader(RemotePool& pool, size_t copies) : pool_(pool), copies_(copies) {
-    for (const auto& [server, state] : lasting_servers(pool))
-      targets_.push_back({.server = server, .seems_absent = state == "down"});
+    const pb::ClusterConfig config = pool.config_about(0);
+    std::map<std::string, std::string> states = states_of_servers(pool);
+    for (const pb::MemberEntry& member : config.members()) {
+      const std::string& state = states[member.server().name()];
+      // A copy on such a server would soon be gone, and would make its removal wait anew.
+      if (member.state() == pb::MemberEntry::LEAVING || state == "draining" || member.server().is_guest()) continue;
+      targets_.push_back({.server = member.server(), .seems_absent = state == "down"});
+    }
     // The particles of a file cannot be made again, so they get a checkpoint's copies, if the pool has the machines.
     std::set<std::string> machines;
     for (const Target& target : targets_) machines.insert(target.server.machine());
@@ -134,25 +140,10 @@ class Uploader {
   std::string last_failure_;
 };
 
-}  // namespace
-
-std::vector<std::pair<pb::Server, std::string>> lasting_servers(RemotePool& pool) {
-  const pb::ClusterConfig config = pool.config_about(0);
-  std::map<std::string, std::string> states = states_of_servers(pool);
-  std::vector<std::pair<pb::Server, std::string>> servers;
-  for (const pb::MemberEntry& member : config.members()) {
-    const std::string& state = states[member.server().name()];
-    // A copy on such a server would soon be gone, and would make its removal wait anew.
-    if (member.state() == pb::MemberEntry::LEAVING || state == "draining" || member.server().is_guest()) continue;
-    servers.emplace_back(member.server(), state);
-  }
-  return servers;
-}
-
-void announce_upload(RemotePool& pool, const pb::Run& run, uint64_t particles) {
+void await_turn(const std::function<void()>& announce) {
   for (bool has_told = false;; std::this_thread::sleep_for(1s)) {
     try {
-      return pool.expect_run(run, particles);
+      return announce();
     } catch (const InputError& refusal) {
       if (std::string_view(refusal.what()).find(kOtherUploadsGoFirst) == std::string::npos) throw;
       if (!std::exchange(has_told, true)) spdlog::info("waiting: {}", refusal.what());
@@ -160,9 +151,11 @@ void announce_upload(RemotePool& pool, const pb::Run& run, uint64_t particles) {
   }
 }
 
+}  // namespace
+
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
-  const auto announce = [&] { announce_upload(pool, run, ic.count); };
-  announce();
+  const auto announce = [&] { pool.expect_run(run, ic.count); };
+  await_turn(announce);
   Uploader uploader(pool, run.copies());
   const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.present_servers(), ic.count / kMaxInSlice + 1);
   PosixDisk disk(scratch);

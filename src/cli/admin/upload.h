@@ -9,12 +9,6 @@
 
 namespace driftwell {
 
-// The members on which a first step may be stored, each with its state in the pool's status.
-std::vector<std::pair<pb::Server, std::string>> lasting_servers(RemotePool& pool);
-
-// Does what RemotePool::expect_run does, and waits while other uploads go first.
-void announce_upload(RemotePool& pool, const pb::Run& run, uint64_t particles);
-
 // Announces the run, stores each slice on as many machines as the run asks for, and returns their tally. A server that
 // is absent or fails is passed over. Throws Error if too few are left.
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch);

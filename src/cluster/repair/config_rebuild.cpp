@@ -6,7 +6,6 @@
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/config_size.h"
-#include "cluster/catalog/edits.h"
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/standing.h"
@@ -120,7 +119,7 @@ std::vector<std::string> copy_members(const Config& old, Config& config) {
 // Any member can report that a step has failed. If that is true, the step fails again.
 bool may_try_again(const Config& config, const Histories& histories, const pb::Run& run) {
   const auto replaces_it = [&](const pb::Run& other) { return other.replaces() == run.id(); };
-  const bool has_a_start = run.parent() == 0 || is_edited(run) || !history_of(histories, run.id()).empty();
+  const bool has_a_start = run.parent() == 0 || !history_of(histories, run.id()).empty();
   return run.state() == pb::Run::FAILED && !run.hidden() && run.has_submission() && has_a_start &&
          std::ranges::none_of(config.runs(), replaces_it);
 }

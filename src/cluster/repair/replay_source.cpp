@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/edits.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -51,7 +50,7 @@ uint64_t steps_from_nearest(const StoredSteps& sources, Step step) {
 // The run that first computed the particles with which this branch began, perhaps on another grid, or null.
 const pb::Run* origin_of_first_step(const pb::ClusterConfig& config, const pb::Run& run) {
   const pb::Run* parent = find_run(config, run.parent());
-  if (!parent || is_edited(run)) return nullptr;
+  if (!parent) return nullptr;
   const pb::Run& origin = run_with_step(config, *parent, {run.first_step()});
   return origin.first_step() <= run.first_step() ? &origin : nullptr;
 }

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "cluster/catalog/edits.h"
 #include "dynamics/weights.h"
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
@@ -153,9 +152,7 @@ Answerer ask_bound(Parameters& parameters) {
                               make_scalar("bound_count", uint64_t{bound.size()})};
     add_resolution(arrays, sampler.types(), kSampleForClumps);
     if (lists_members) {
-      const uint64_t salt =
-          sample_salt(*reader.pool().view().config, reader.run().id(), reader.map().tally().identity());
-      arrays.push_back(make_array("ids", ids_within(bound.id, asked, salt)));
+      arrays.push_back(make_array("ids", ids_within(bound.id, asked, reader.map().tally().identity())));
     }
     return table_response(reader, std::move(arrays), format);
   };

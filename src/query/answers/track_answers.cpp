@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "balance/params.h"
-#include "cluster/catalog/edits.h"
 #include "cluster/catalog/replays.h"
 #include "dynamics/black_holes.h"
 #include "dynamics/external_field.h"
@@ -201,27 +200,6 @@ std::vector<Array> compare_forces(const Physics& physics, const Particles& befor
           make_array("potential", potential)};
 }
 
-// A branch may add a particle with an ID that an earlier one has removed. No edit does both, so such an ID is missing
-// from the first step of the edit that removed it, which is kept.
-void require_no_reused_ids(const PoolAccess& pool, const PoolView& view, const Asker& asker, pb::Selection selection,
-                           Step first, Step last, const Particles& tracked) {
-  bool is_added_to_later = false;
-  for (const pb::Run* edit : edits_up_to(*view.config, view.run(), last)) {
-    if (edit->first_step() <= first.value) break;
-    if (is_added_to_later && !selection_removed_by(*edit).empty()) {
-      StepReader reader(pool.for_run(edit->id()), edit->id(), std::to_string(edit->first_step()), asker);
-      selection.clear_galaxy();
-      if (!std::ranges::includes(reader.pick_all(selection).id, tracked.id)) {
-        throw HttpError(400,
-                        "a branch has removed some of those particles at step {}, and another may have given their "
-                        "IDs to new ones; give from or to",
-                        edit->first_step());
-      }
-    }
-    is_added_to_later |= particles_added_by(*edit) > 0;
-  }
-}
-
 }  // namespace
 
 TrackPieces::TrackPieces(const ViewWatch& watch, uint64_t bytes)
@@ -290,17 +268,13 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   }
 
   const Particles& particles = found.back();
-  const auto [first, last] = std::ranges::minmax(steps);
-  require_no_reused_ids(pool, view, asker_of(request), selection, {first}, {last}, particles);
   std::vector<double> times, coordinates, velocities;
   coordinates.reserve(3 * steps.size() * particles.size());
   velocities.reserve(coordinates.capacity());
   const Units units = readers.back().units();  // The answer names these.
   for (size_t index = 0; index < steps.size(); ++index) {
-    if (found[index].id != particles.id) {
-      throw HttpError(400, "a branch has added or removed some of those particles after step {}; give from or to",
-                      steps[index]);
-    }
+    if (found[index].id != particles.id)
+      throw HttpError(400, "the run does not have the same particles in all those steps");
     const pb::Run& origin = run_with_step(*view.config, view.run(), {steps[index]});
     const Grid grid = from_wire(origin.physics()).grid;
     const UnitChange change(origin, units);
@@ -351,10 +325,6 @@ Answerer ask_force_check(Parameters& parameters) {
     StepReader next = successor_of(reader);
     if (next.physics().grid != reader.physics().grid) {
       throw HttpError(400, "the next step is on another grid, so the forces of step {} cannot be read from it",
-                      reader.step().value);
-    }
-    if (next.commit().tally().identity() != reader.commit().tally().identity()) {
-      throw HttpError(400, "the next step has other particles, so the forces of step {} cannot be read from it",
                       reader.step().value);
     }
     const auto pulls_of = [](const Physics& of) { return std::tie(of.dt, of.G, of.kernel, of.softening); };

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "cluster/catalog/edits.h"
 #include "query/alerts.h"
 #include "query/digests/digest_log.h"
 #include "query/records.h"
@@ -35,22 +34,13 @@ std::vector<const pb::Run*> stretches_of(const pb::ClusterConfig& config, const 
   return stretches;
 }
 
-Json stretch_json(const pb::ClusterConfig& config, const pb::Run& run) {
+Json stretch_json(const pb::Run& run) {
   Json json{{"run", run.name()},
             {"first_step", run.first_step()},
             {"time", time_of(run, {run.first_step()})},
             {"model", run.model().empty() ? Json() : Json(run.model())},
             {"physics", physics_json(run.physics())}};
-  if (is_edited(run)) {
-    const pb::Run* parent = find_run(config, run.parent());
-    const RunId source = parent ? run_with_step(config, *parent, {run.first_step()}).id() : 0;
-    json["edit"] = {{"sample_salt", std::to_string(sample_salt(config, source, run.parent_tally().identity()))},
-                    {"digest_before", from_wire(run.parent_tally()).state.hex()},
-                    {"removed", selection_removed_by(run)},
-                    {"added", particles_added_by(run)}};
-  } else if (run.has_parent_tally()) {
-    json["digest_on_old_grid"] = from_wire(run.parent_tally()).state.hex();
-  }
+  if (run.has_parent_tally()) json["digest_on_old_grid"] = from_wire(run.parent_tally()).state.hex();
   return json;
 }
 
@@ -104,12 +94,11 @@ std::string encode_record(const pb::ClusterConfig& config, const Histories& hist
   for (const pb::MemberEntry& member : config.members()) software.insert(member.server().software());
   const Units units = units_of(*stretches.back());
   const Json described = run_json(config, histories, run);
-  const bool has_edits = std::ranges::any_of(stretches, [](const pb::Run* stretch) { return is_edited(*stretch); });
-  Json record{{"format", has_edits ? kRecordFormatWithEdits : kRecordFormat},
+  Json record{{"format", kRecordFormat},
               {"name", run.name()},
               {"id", run_id_text(run.id())},
               {"software", software},
-              {"n", particles_of(config, histories, *stretches.back())},
+              {"n", (history.empty() ? run.initial() : history.newest().tally()).count()},
               {"units", units_json(units)},
               {"stretches", Json::array()},
               {"digests", Json::array()}};
@@ -120,7 +109,7 @@ std::string encode_record(const pb::ClusterConfig& config, const Histories& hist
     record["accuracy_warnings"] = warnings;
   }
   for (size_t i = 0; i < stretches.size(); ++i) {
-    record["stretches"].push_back(stretch_json(config, *stretches[i]));
+    record["stretches"].push_back(stretch_json(*stretches[i]));
     if (units_of(*stretches[i]) != units) record["stretches"].back()["units"] = units_json(units_of(*stretches[i]));
   }
 

@@ -11,8 +11,6 @@
 namespace driftwell {
 
 constexpr const char* kRecordFormat = "driftwell-record-1";
-// A program that knows no edited branches must refuse such a record, and not find its digests wrong.
-constexpr const char* kRecordFormatWithEdits = "driftwell-record-2";
 
 // The steps whose digests are listed: the multiples of `every` in the range, and both of its ends.
 struct RecordSteps {

@@ -6,7 +6,6 @@
 #include <list>
 #include <numeric>
 
-#include "cluster/catalog/edits.h"
 #include "query/engine/step_map.h"
 #include "query/holder/selector.h"
 #include "query/params.h"
@@ -30,10 +29,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
         deadline_(net.overlay.clock().now() + (is_bulk() ? kBulkScanTimeout : kScanTimeout)),
         done_(std::move(done)) {
     for (const StepMapPtr& map : maps_) *task_.add_versions() = map->version();
-    if (!maps_.empty()) {
-      task_.mutable_selection()->set_sample_salt(
-          sample_salt(*view->config, maps_.front()->version().run(), maps_.front()->tally().identity()));
-    }
+    if (!maps_.empty()) task_.mutable_selection()->set_sample_salt(maps_.front()->tally().identity());
     unanswered_.reserve(missing_.size());
     for (const pb::Part& part : missing_) unanswered_.insert(key_of(part));
   }

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "cluster/catalog/edits.h"
 #include "query/answers/answer_memory.h"
 #include "query/answers/cache_key.h"
 
@@ -27,21 +26,13 @@ std::string key_of(const StepReader& reader, const StepReader& reference, std::s
 }
 
 StepReader open_reference(const StepReader& reader, const pb::Selection::Groups& asked) {
-  const PoolView view = reader.pool().view();
-  const Step edit = last_edit(*view.config, view.run(), reader.step());
   std::optional<uint64_t> step = asked.has_since() ? std::optional(asked.since()) : std::nullopt;
+  const PoolView view = reader.pool().view();
   for (const pb::Run* run : lineage_of(*view.config, view.run())) {
-    const Step first{run->first_step()};
-    const bool begins_a_stretch = run_with_step(*view.config, view.run(), first).first_step() == first.value;
-    if (!step && first >= edit && begins_a_stretch && is_held(*view.config, run->id(), first)) step = first.value;
+    if (!step && is_held(*view.config, run->id(), {run->first_step()})) step = run->first_step();
   }
   if (!step || Step{*step} == reader.step()) return reader;
-  StepReader reference(reader.pool(), reader.pool().run, std::to_string(*step), reader.asker());
-  if (last_edit(*view.config, view.run(), reference.step()) != edit) {
-    throw HttpError(400, "since: particles were added or removed between step {} and step {}", *step,
-                    reader.step().value);
-  }
-  return reference;
+  return {reader.pool(), reader.pool().run, std::to_string(*step), reader.asker()};
 }
 
 size_t bytes_of(const Catalogue& catalogue) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/edits.h"
 #include "query/series/params.h"
 
 namespace driftwell {
@@ -198,17 +197,10 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
   if (!request.body.empty() && (query.ask == ask_groups || query.ask == ask_rotation_curve))
     throw HttpError(400, "{} is about all particles, and takes no IDs", query.name);
   const uint64_t earliest = lineage_of(*view.config, run).front()->first_step();
+  const uint64_t first = parameters.whole("from", 0, INT64_MAX).value_or(earliest);
   const uint64_t last =
       parameters.whole("to", 0, INT64_MAX)
           .value_or(run.has_last_step() ? run.last_step() : newest_or_first(run, view.history()).value);
-  // The rows of a track or of groups would mean other particles on the two sides of an edit.
-  const uint64_t edit = last_edit(*view.config, run, {last}).value;
-  const uint64_t first = parameters.whole("from", 0, INT64_MAX).value_or(std::max(earliest, edit));
-  if (first < edit) {
-    throw HttpError(400,
-                    "particles were added or removed at step {0}; order one series up to step {1}, and one from {0} on",
-                    edit, edit - 1);
-  }
   const uint64_t every = parameters.whole("every", 1, INT64_MAX).value_or(1);
   if (first > last) throw HttpError(400, "from must not be greater than to, which is {}", last);
   if (first < earliest) throw HttpError(410, "step {} was deleted with the run that this one branched from", first);
