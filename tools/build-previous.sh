@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: build-previous.sh JOBS
 # Builds earlier releases from the history, for the tests of upgrades: 0.5 as build/previous/build/bin/driftwell, and
-# the later ones likewise in build/previous-0.6 and build/previous-0.7.
+# the later ones likewise in build/previous-0.6, build/previous-0.7 and build/previous-0.8.
 # Those folders are links into the user's cache, so a release is built once for each compiler and set of libraries.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -38,6 +38,7 @@ fi
 tools/install-packages.sh previous
 mkdir -p "$cache" build
 key=$(toolchain | sha256sum | cut -c1-12)
+build_release bf47f666 build/previous-0.8
 build_release a412eb5d build/previous-0.7
 build_release 0b7dbf46 build/previous-0.6
 build_release eb82e7a build/previous

@@ -111,6 +111,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [Thousands of runs](thousands-of-runs.md): appends carry only the blocks of runs that change.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
 - [Branching a run](branching-a-run.md): the holders of a kept step store it again, and no particle moves.
+- [Features that were left out of release 0.9](features-left-out-of-0-9.md): the commit that takes out boxes and edited branches.
 - [Edited branches](edited-branches.md): the holders add and remove particles, and the pool sees an upload. Why tracers still change the others' bits.
 - [Replaying a step](replaying-a-step.md) (its turns are replaced by runs side by side): a hidden run that ends at the step's number, and takes turns with the others.
 - [Restoring lost steps](restoring-lost-steps.md): the leader replays them unasked, many at a time, and stores them in their own run again.

@@ -395,7 +395,8 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {9, 0x2c34655a480c5444U},
                                                            {10, 0xc81345dd2d3e1e72U},
                                                            {11, 0x018c68c0d809e41bU},
-                                                           {12, 0x8cd23f6468ee3fffU}}));
+                                                           {12, 0xeaacf52a96cdfd09U},
+                                                           {13, 0x8cd23f6468ee3ffeU}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

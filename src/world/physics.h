@@ -13,7 +13,7 @@ namespace driftwell {
 // The physics version rises whenever an input would give other bits. New runs get the newest. A run keeps its version,
 // and this program computes each one from the oldest to the newest with the bits that it always had.
 constexpr uint32_t kOldestPhysicsVersion = 4;
-constexpr uint32_t kPhysicsVersion = 12;
+constexpr uint32_t kPhysicsVersion = 13;
 
 // Throws InputError if this program cannot compute that version.
 void require_physics_version(uint32_t version);

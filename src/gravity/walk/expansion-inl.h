@@ -179,7 +179,7 @@ struct Receivers {
 // M2L outside the softening. Monopoles reach all terms, and quadrupoles those up to the second degree. Sources come in
 // batches, each passed over a few times, since the sums do not all fit in registers at once.
 // The lean form has a quarter fewer multiplications, and a narrower range: see Rules::has_lean_multipoles. The fused
-// one, of physics version 12, is the same with a tenth fewer operations, and so rounds otherwise.
+// one, of physics version 13, is the same with a tenth fewer operations, and so rounds otherwise.
 enum class Form { general, lean, fused };
 
 template <Form kForm>

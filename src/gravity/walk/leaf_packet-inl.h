@@ -1,4 +1,4 @@
-// The last stage of the walk for the ordinary leaves of one packet, in large runs from physics version 12 on. It does
+// The last stage of the walk for the ordinary leaves of one packet, in large runs from physics version 13 on. It does
 // what `LeafTarget` does for one leaf, and sooner: all stay in the packet's frame and share its queue, their tests take
 // a vector of sources at a time, and their pairs get the lean kernels. A leaf that turns out to be awkward, through a
 // blurred pair or pulls that cancel, begins again as a `LeafTarget`.

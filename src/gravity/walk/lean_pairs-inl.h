@@ -1,4 +1,4 @@
-// The pair kernels of large runs from physics version 12 on, for sources whose single pulls are far below the field.
+// The pair kernels of large runs from physics version 13 on, for sources whose single pulls are far below the field.
 // They have as few operations as we know of: see journal/decisions/a-leaner-force-pass.md.
 //
 // With o a target and s a source, both from the centre of the target's leaf, the squared distance is
