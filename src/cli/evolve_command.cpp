@@ -92,6 +92,7 @@ SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialCon
   return {.physics = initial.physics,
           .units = initial.units,
           .box_size = initial.box_size,
+          .last_galaxy = initial.last_galaxy,
           .step = Step{step},
           .time = initial.start_time + initial.physics.time_since_start(step),
           .fields = {.acceleration = options.forces,

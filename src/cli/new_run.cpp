@@ -4,6 +4,7 @@
 
 #include "cluster/catalog/standing.h"
 #include "formats/box_size.h"
+#include "formats/galaxy_numbers.h"
 #include "store/spill.h"
 #include "store/wire.h"
 
@@ -19,6 +20,7 @@ pb::Run describe_run(const InitialConditions& ic, pb::Run settings) {
   if (ic.box_size > 0) (*run.mutable_labels())[kBoxSizeLabel] = fmt::format("{}", ic.box_size);
   // A branch has its parent's label, and inherits any other doubt in a form that a recheck can settle.
   if (run.parent() == 0 && ic.doubt != Doubt::none) (*run.mutable_labels())[kMarkOfInputLabel] = name_of(ic.doubt);
+  if (run.parent() == 0) (*run.mutable_labels())[kLastGalaxyLabel] = std::to_string(ic.last_galaxy);
   if (ic.model) run.set_model(ic.model->name());
   return run;
 }

@@ -54,6 +54,7 @@ class Export {
     return {.physics = from_wire(run.physics()),
             .units = units_of(run),
             .box_size = box_size_of(run),
+            .last_galaxy = last_galaxy_of(run),
             .step = step,
             .time = time_of(run, step),
             .fields = {.acceleration = options.forces,

@@ -217,6 +217,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     softening_of_whole_[part.type] = recipe.softening_of(part.type);
     bodies_.push_back(body_of(part));
     if (part.is_left_out) continue;
+    last_galaxy_ = std::max(last_galaxy_, part.galaxy);
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;
     const Component::Population population{.type = part.type,

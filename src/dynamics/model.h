@@ -60,6 +60,8 @@ class Model {
   const std::map<uint64_t, Placement>& imported() const { return imported_; }
   uint64_t count() const { return extent_.count; }
   const std::array<uint64_t, kTypes>& type_counts() const { return type_counts_; }
+  // The highest number of a galaxy in its IDs (galaxy_ids.h), or 0 if they carry none.
+  uint64_t last_galaxy() const { return last_galaxy_; }
   const InputExtent& extent() const { return extent_; }
   // The softening, dt, G and external potentials that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
@@ -93,6 +95,7 @@ class Model {
   std::vector<std::string> notes_;
   std::map<uint64_t, Placement> imported_;
   std::array<uint64_t, kTypes> type_counts_{};
+  uint64_t last_galaxy_ = 0;
   InputExtent extent_;
   Physics defaults_;
   std::array<double, kTypes> softening_of_whole_{};

@@ -148,6 +148,7 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
   model_->check();
   notes_.insert(notes_.end(), model_->notes().begin(), model_->notes().end());
   header_.counts = model_->type_counts();
+  header_.last_galaxy = kMaxGalaxiesInAnEncounter;
   for (const auto& [number, placement] : model_->imported()) {
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += galaxies_.at(number).counts[type];
   }

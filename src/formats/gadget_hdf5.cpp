@@ -133,6 +133,7 @@ class GadgetHdf5 : public SnapshotFile {
     header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
     header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
+    header_.last_galaxy = read_last_galaxy(file_);
     // Other writers may leave anything in the high words.
     if (header_.provenance && header_.totals) header_.totals = with_high_words(*header_.totals, header);
     header_.doubt = read_doubt(file_);

@@ -16,6 +16,7 @@
 #include "formats/encounter_file.h"
 #include "formats/encounter_with_files.h"
 #include "formats/exported_part.h"
+#include "formats/galaxy_numbers.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
 #include "formats/unit_choice.h"
@@ -176,6 +177,7 @@ uint64_t fingerprint(const Batch& batch) {
 // What a first pass over a file finds.
 struct Inspection {
   Survey survey;
+  GalaxyCensus galaxies;
   uint64_t fingerprint = 0;
   bool unedited_export = false;
   std::vector<std::string> notes;
@@ -194,6 +196,7 @@ Inspection inspect(const ParticleSource& reader, const std::string& ic, const Ph
     found.survey.add(batch);
     found.fingerprint += fingerprint(batch);
     duplicates.add(batch.id);
+    found.galaxies.add(batch.id);
     zero_rows.add(batch);
     if (provenance) restored += tally(*put_on_grid(batch, provenance->physics.grid, true));
   };
@@ -300,8 +303,9 @@ std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
   return keys;
 }
 
+// A source that is one galaxy of an encounter gets its number there, whatever its IDs say.
 InitialConditions open_source(const std::shared_ptr<const ParticleSource>& source, const std::string& ic,
-                              const PhysicsChoices& choices) {
+                              const PhysicsChoices& choices, bool is_a_galaxy = false) {
   const ParticleSource& reader = *source;
   const SnapshotHeader& header = reader.header();
   const std::optional<Physics> exported = header.provenance ? std::optional(header.provenance->physics) : std::nullopt;
@@ -368,6 +372,7 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
     spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
   }
   initial.count = extent.count;
+  if (!is_a_galaxy) initial.last_galaxy = found.galaxies.last_galaxy(ic, header, initial.notes);
   initial.sample = sample_keys(found.survey, grid);
   initial.read = [source, ic, grid, restore, expected = found.fingerprint](const InitialConditions::Sink& sink) {
     const InputError changed("{}: it changed while it was being read", ic);
@@ -414,7 +419,8 @@ InitialConditions open_encounter_with_files(const std::string& ic, const ModelIn
   const auto open_galaxy = [&](const std::string& file) {
     const auto converted = std::make_shared<ConvertedSnapshot>(file, model, choices, notes);
     const bool has_holes = converted->header().counts[kBlackHoleType] > 0;
-    InitialConditions galaxy = open_source(converted, file, has_holes ? choices : without_hole_substeps(choices));
+    InitialConditions galaxy =
+        open_source(converted, file, has_holes ? choices : without_hole_substeps(choices), /*is_a_galaxy=*/true);
     notes.insert(notes.end(), galaxy.notes.begin(), galaxy.notes.end());
     return galaxy;
   };
@@ -474,6 +480,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,
                             .box_size = box_size_of_input(model->extent()),
+                            .last_galaxy = model->last_galaxy(),
                             .count = model->count(),
                             .notes = model->notes(),
                             .model = model,

@@ -53,7 +53,8 @@ struct InitialConditions {
   Physics physics;  // With its grid.
   double start_time = 0;
   Units units;
-  double box_size = 0;  // See box_size.h.
+  double box_size = 0;       // See box_size.h.
+  uint64_t last_galaxy = 0;  // See galaxy_numbers.h.
   uint64_t count = 0;
   Doubt doubt = Doubt::none;
   std::vector<std::string> notes;  // To be shown to the user once all the input has been accepted.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "dynamics/galaxy_ids.h"
+
 namespace driftwell {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr const char* kGroup = "Driftwell";
 constexpr const char* kExternalAttribute = "ExternalPotentials";  // Absent if there are none.
 constexpr const char* kDoubtAttribute = "Doubt";
 constexpr const char* kGridBasisAttribute = "GridBasis";
+constexpr const char* kLastGalaxyAttribute = "LastGalaxy";
 
 // Calls `visit(name, values)` for each group of doubles in the physics.
 template <class Visit>
@@ -70,6 +73,16 @@ Doubt read_doubt(const hdf5::Handle& file) {
     if (mark.starts_with(name_of(doubt))) return doubt;
   }
   return mark.starts_with("false_energies") ? Doubt::none : Doubt::in_doubt;
+}
+
+void write_last_galaxy(const hdf5::Handle& file, uint64_t last_galaxy) {
+  hdf5::write_scalar(hdf5::open_child(file, kGroup), kLastGalaxyAttribute, last_galaxy);
+}
+
+std::optional<uint64_t> read_last_galaxy(const hdf5::Handle& file) {
+  if (!hdf5::has_child(file, kGroup)) return std::nullopt;
+  const auto read = hdf5::read_attribute<uint64_t>(hdf5::open_child(file, kGroup), kLastGalaxyAttribute);
+  return read.size() == 1 && read[0] <= kHighestGalaxyNumber ? std::optional(read[0]) : std::nullopt;
 }
 
 bool has_units_from_before_they_were_checked(const hdf5::Handle& file) {

@@ -23,6 +23,9 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance);
 // After `write_provenance`, for a step that is not sound.
 void write_doubt(const hdf5::Handle& file, const std::string& doubt);
 Doubt read_doubt(const hdf5::Handle& file);
+// After `write_provenance` too. See galaxy_numbers.h.
+void write_last_galaxy(const hdf5::Handle& file, uint64_t last_galaxy);
+std::optional<uint64_t> read_last_galaxy(const hdf5::Handle& file);
 // Nothing if the group is absent or damaged: the file is then an ordinary snapshot. Throws DataError if its external
 // potentials cannot be read, because going on without them would silently give another simulation.
 std::optional<Provenance> read_provenance(const hdf5::Handle& file);

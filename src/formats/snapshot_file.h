@@ -40,6 +40,7 @@ struct SnapshotHeader {
   std::array<double, kTypes> mass_table{};  // The mass of every particle of a type, or 0.
   Doubt doubt = Doubt::none;                // A pool has marked it as a step that is not sound.
   bool is_unclosed = false;                 // Its writer has not closed it, or one of its files.
+  std::optional<uint64_t> last_galaxy;      // If it is recorded: see galaxy_numbers.h.
 };
 
 // Particles of one type. Nothing in it has been checked but the lengths.

@@ -240,6 +240,7 @@ class SnapshotWriter::Files {
     write_header(file, contents);
     // yt decides from one file how to treat the gas of them all.
     if (contents.counts[0] == 0 && (*contents.totals)[0] > 0) TypeWriter(file, 0, options_).finish_empty();
+    if (options_.last_galaxy) write_last_galaxy(file, *options_.last_galaxy);
     if (!options_.doubt.empty()) write_doubt(file, options_.doubt);
   }
 

@@ -38,7 +38,8 @@ struct SnapshotWhole {
 struct SnapshotOptions {
   Physics physics;
   Units units;
-  double box_size = 0;  // The run's: see box_size.h.
+  double box_size = 0;                  // The run's: see box_size.h.
+  std::optional<uint64_t> last_galaxy;  // The run's: see galaxy_numbers.h.
   Step step;
   double time = 0;
   SnapshotFields fields;

@@ -8,6 +8,7 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/submitters.h"
 #include "formats/box_size.h"
+#include "formats/galaxy_numbers.h"
 #include "query/alerts.h"
 #include "store/wire.h"
 
@@ -94,6 +95,12 @@ double box_size_of(const pb::Run& run) {
   const auto label = run.labels().find(kBoxSizeLabel);
   const double size = label == run.labels().end() ? 0 : std::strtod(label->second.c_str(), nullptr);
   return size > 0 && std::isfinite(size) ? size : 0;
+}
+
+std::optional<uint64_t> last_galaxy_of(const pb::Run& run) {
+  const auto label = run.labels().find(kLastGalaxyLabel);
+  if (label == run.labels().end()) return std::nullopt;
+  return std::min<uint64_t>(std::strtoull(label->second.c_str(), nullptr, 10), kHighestGalaxyNumber);
 }
 
 Json units_json(const Units& units) {

@@ -15,7 +15,8 @@ namespace driftwell {
 
 double time_of(const pb::Run& run, Step step);
 Units units_of(const pb::Run& run);
-double box_size_of(const pb::Run& run);  // 0 if it has none.
+double box_size_of(const pb::Run& run);                      // 0 if it has none.
+std::optional<uint64_t> last_galaxy_of(const pb::Run& run);  // See formats/galaxy_numbers.h.
 Json units_json(const Units& units);
 
 // A branch may have other units than the run that computed its earlier steps. These factors take that run's numbers

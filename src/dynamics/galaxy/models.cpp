@@ -5,11 +5,12 @@
 
 #include "dynamics/galaxy/galaxy.h"
 #include "dynamics/galaxy/orbit.h"
+#include "dynamics/galaxy_ids.h"
 
 namespace driftwell::galaxy {
 namespace {
 
-constexpr double kMaxGalaxies = 16;
+constexpr double kMaxGalaxies = kMaxGalaxiesInAnEncounter;
 constexpr double kFarthest = 1e12;  // In kiloparsecs, or in the run's unit if that is longer.
 constexpr double kFastest = 1e12;
 

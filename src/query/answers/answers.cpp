@@ -102,6 +102,7 @@ SnapshotOptions snapshot_options(const StepReader& reader) {
   return {.physics = reader.physics(),
           .units = reader.units(),
           .box_size = box_size_of(reader.run()),
+          .last_galaxy = last_galaxy_of(reader.run()),
           .step = reader.step(),
           .time = reader.time(),
           .doubt = snapshot_mark(reader.standing()),

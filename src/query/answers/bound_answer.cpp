@@ -8,6 +8,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
 #include "query/groups/measurer.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -87,7 +88,9 @@ std::optional<Measurement> choose_family(Sampler& sampler, Measurer& measurer, S
 }
 
 Bound find_bound(Sampler& sampler, std::span<const IdRange> named, uint64_t count) {
-  SourceList sources = find_sources(sampler, Labels(named, galaxies_among(sampler.whole().particles.id)), kMaxPeaks);
+  const std::vector<uint64_t> galaxies =
+      galaxies_among(sampler.whole().particles.id, last_galaxy_of(sampler.reader().run()));
+  SourceList sources = find_sources(sampler, Labels(named, galaxies), kMaxPeaks);
   Measurer measurer(sampler, sampler, sources);
   std::vector<System> systems;
   std::optional<Measurement> family = choose_family(sampler, measurer, sources, systems);

@@ -14,6 +14,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
 #include "query/groups/places.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -118,12 +119,13 @@ Sightings find_nuclei(StepReader& reader, const PeakSurvey& survey, std::span<co
 }
 
 // A small galaxy may show in its nucleus alone.
-Labels labels_among(const PeakSurvey& survey, std::span<const Sighting> nuclei, std::span<const IdRange> named) {
+Labels labels_among(const pb::Run& run, const PeakSurvey& survey, std::span<const Sighting> nuclei,
+                    std::span<const IdRange> named) {
   std::vector<uint64_t> ids = survey.sample.id;
   for (const Sighting& nucleus : nuclei) {
     for (const Point& point : nucleus.points) ids.push_back(point.id);
   }
-  return {named, galaxies_among(ids)};
+  return {named, galaxies_among(ids, last_galaxy_of(run))};
 }
 
 struct Centre {
@@ -334,7 +336,7 @@ std::vector<Place> find_centres(StepReader& reader, const pb::Selection& selecti
   const std::vector<DensityPeak> peaks = significant_peaks(survey);
   if (peaks.empty()) return {};
   const Sightings seen = find_nuclei(reader, survey, peaks, most + kSparePeaks);
-  const Labels labels = labels_among(survey, seen.nuclei, named);
+  const Labels labels = labels_among(reader.run(), survey, seen.nuclei, named);
   const std::vector<uint64_t> counts = types.counts();
   const double count = std::accumulate(counts.begin(), counts.end(), 0.0);
   std::vector<Centre> centres = measure_densest(reader, selection, count, peaks, seen, labels, most);

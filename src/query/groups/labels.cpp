@@ -22,14 +22,15 @@ pb::Selection with_ids(pb::Selection selection, const IdRange& ids) {
   return selection;
 }
 
-// Other codes put a hash or a place on a curve into an ID. Its high bits then take many values, or its low bits run
-// right up to the next value of the high ones.
-std::vector<uint64_t> galaxies_among(std::span<const uint64_t> ids) {
-  constexpr uint64_t kMostGalaxies = 1024, kGreatestLowBits = galaxy_id_base(1) / 2;
+// A run of an older release has no record. Other codes put a hash or a place on a curve into an ID, whose high bits
+// then take many values, or whose low bits run right up to the next value of the high ones.
+std::vector<uint64_t> galaxies_among(std::span<const uint64_t> ids, std::optional<uint64_t> last_galaxy) {
+  if (last_galaxy == 0) return {};
   std::set<uint64_t> galaxies;
   for (const uint64_t id : ids) {
     const uint64_t galaxy = galaxy_of(id);
-    if (galaxy > kMostGalaxies || id - galaxy_id_base(galaxy) > kGreatestLowBits) return {};
+    if (galaxy > last_galaxy.value_or(kHighestGalaxyNumber)) return {};
+    if (!last_galaxy && id - galaxy_id_base(galaxy) > kHighestLowBitsWithoutARecord) return {};
     galaxies.insert(galaxy);
   }
   return {galaxies.begin(), galaxies.end()};

@@ -2,6 +2,7 @@
 // own, and so has the rest of each galaxy (dynamics/galaxy_ids.h). If the IDs number no galaxies, the rest has one.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,8 +24,8 @@ std::vector<IdRange> from_wire(const google::protobuf::RepeatedPtrField<pb::Sele
 // The part of the selection that has those IDs.
 pb::Selection with_ids(pb::Selection selection, const IdRange& ids);
 
-// The numbers of the galaxies that these IDs name, rising. There are none if they only happen to have high bits.
-std::vector<uint64_t> galaxies_among(std::span<const uint64_t> ids);
+// The numbers of the galaxies that these IDs of a run name, rising. `last_galaxy` is what the run has recorded.
+std::vector<uint64_t> galaxies_among(std::span<const uint64_t> ids, std::optional<uint64_t> last_galaxy = std::nullopt);
 
 class Labels {
  public:

@@ -25,5 +25,11 @@ TEST(Labels, HighBitsThatAreAHashOrAPlaceNameNoGalaxies) {
   EXPECT_TRUE(galaxies_among(std::vector{galaxy_id_base(1) + 1, galaxy_id_base(99'999) + 1}).empty());
 }
 
+TEST(Labels, WhatARunHasRecordedCountsAndNotTheBits) {
+  EXPECT_EQ(galaxies_among(std::vector{galaxy_id_base(1) + 1, galaxy_id_base(3) - 1}, 2),
+            (std::vector<uint64_t>{1, 2}));
+  EXPECT_TRUE(galaxies_among(std::vector{galaxy_id_base(1) + 1, galaxy_id_base(2) + 2}, 0).empty());
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -8,6 +8,7 @@
 #include "dynamics/weights.h"
 #include "query/answers/survey.h"
 #include "query/groups/places.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -398,8 +399,9 @@ size_t SourceList::source_of(uint64_t id, const Phase& then) const {
 
 // The galaxies that a sample misses are found in samples of the gaps between the others.
 std::vector<uint64_t> list_galaxies(Sampler& sampler) {
-  std::vector<uint64_t> ids = sampler.whole().particles.id, galaxies = galaxies_among(ids);
-  for (size_t known = 0; !sampler.whole().is_whole && galaxies.size() > known; galaxies = galaxies_among(ids)) {
+  const std::optional<uint64_t> last = last_galaxy_of(sampler.reader().run());
+  std::vector<uint64_t> ids = sampler.whole().particles.id, galaxies = galaxies_among(ids, last);
+  for (size_t known = 0; !sampler.whole().is_whole && galaxies.size() > known; galaxies = galaxies_among(ids, last)) {
     known = galaxies.size();
     for (size_t k = 0; k <= known; ++k) {
       const uint64_t first = k == 0 ? 0 : galaxy_id_base(galaxies[k - 1] + 1);
