@@ -16,3 +16,14 @@ def test_a_branch_does_not_get_the_answer_that_its_parent_just_gave(start_pool):
         true = runs.get("softer", f"steps/0/{question}{same_in_other_words}")
         assert runs.get("parent", f"steps/0/{question}") != true
         assert runs.get("softer", f"steps/0/{question}") == true
+
+
+def test_groups_do_not_begin_with_the_first_step_of_an_ancestor_that_came_after_the_branch(start_pool):
+    runs = Runs(start_pool("--ic", "encounter:n=2000", "--name", "first", "--steps", 9, "--keep-every", 8, "--stay"))
+    runs.wait_for("first")
+    for name, flags in [("second", ["--branch", 8, "--run", "first", "--replace", "--accuracy", 3e-3, "--steps", 10]),
+                        ("early", ["--branch", 0, "--run", "second", "--steps", 4]),
+                        ("other", ["--ic", "plummer:n=500", "--replace", "--run", "second", "--steps", 2])]:
+        runs.operate("submit", "--name", name, *flags)
+        runs.wait_for(name)
+    assert runs.get("early", "steps/4/groups")["since"] == 0

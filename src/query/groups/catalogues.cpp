@@ -29,7 +29,10 @@ StepReader open_reference(const StepReader& reader, const pb::Selection::Groups&
   std::optional<uint64_t> step = asked.has_since() ? std::optional(asked.since()) : std::nullopt;
   const PoolView view = reader.pool().view();
   for (const pb::Run* run : lineage_of(*view.config, view.run())) {
-    if (!step && is_held(*view.config, run->id(), {run->first_step()})) step = run->first_step();
+    // The asked run may have branched off before an ancestor's first step.
+    const Step first{run->first_step()};
+    const bool is_shared = run_with_step(*view.config, view.run(), first).first_step() == first.value;
+    if (!step && is_shared && is_held(*view.config, run->id(), first)) step = first.value;
   }
   if (!step || Step{*step} == reader.step()) return reader;
   return {reader.pool(), reader.pool().run, std::to_string(*step), reader.asker()};
