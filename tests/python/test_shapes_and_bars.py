@@ -76,6 +76,23 @@ def test_the_shapes_of_tracers_of_a_sheet_and_of_nothing(pool: Any) -> None:
     assert np.isnan(run.pattern_speed((0, -500, 0), 3).pattern_speed)
 
 
+@pytest.mark.parametrize("kind, middle", [(HALO, CENTRE), (SHEET, (0, 500, 0)), (BAR, (0, 0, 0))])
+def test_a_converged_shell_holds_its_count_wherever_its_centre_is(kind: int, middle: Any, pool: Any) -> None:
+    """Beside a system, a fit may shrink toward a needle, and then changes by ever less in each round."""
+    run, rng, checked = run_of(pool), np.random.default_rng(3), 0
+    positions = run.particles(types=[kind], sample=0.2).coordinates
+    for centre in middle + on_spheres(rng, np.geomspace(0.1, 30, 12)):
+        shape = run.shape(centre, 1.5 * np.linalg.norm(centre - middle) + 1, bins=4, scale="linear", types=[kind],
+                          sample=0.2)
+        for shell in np.flatnonzero(shape.converged):
+            lengths = np.maximum([1, *shape.axis_ratios[shell]], 1e-6)
+            radii = np.linalg.norm((positions - centre) @ shape.axes[shell].T / lengths, axis=1)
+            inside = np.sum((radii >= shape.edges[shell]) & (radii < shape.edges[shell + 1]))
+            assert abs(inside - int(shape.count[shell])) <= 10 + 0.02 * inside, (centre, shell)
+            checked += 1
+    assert checked > 0
+
+
 def test_the_speed_of_a_bar_is_not_that_of_its_particles(pool: Any) -> None:
     run = run_of(pool)
     found = run.pattern_speed((0, 0, 0), 3, velocity=MOTION)

@@ -9,6 +9,8 @@
 namespace driftwell {
 namespace {
 
+constexpr double kThinnest = 1e-6;
+
 // Jacobi's rotation in the plane of two axes, which takes their mixed moment to 0.
 void rotate(Matrix& moments, Matrix& axes, int p, int q) {
   if (moments[p][q] == 0) return;
@@ -23,15 +25,23 @@ void rotate(Matrix& moments, Matrix& axes, int p, int q) {
 
 }  // namespace
 
+double Ellipsoid::length(int k) const { return std::max(lengths[k], kThinnest); }
+
 double Ellipsoid::difference_from(const Ellipsoid& other) const {
-  const auto element = [](const Ellipsoid& of, int i, int j) {
-    double sum = 0;
-    for (int k = 0; k < 3; ++k) sum += of.lengths[k] * of.axes[k][i] * of.axes[k][j];
-    return sum;
-  };
+  Matrix stretched{};  // Its semi-axes, in the frame in which the other is the unit sphere.
+  for (int k = 0; k < 3; ++k) {
+    for (int i = 0; i < 3; ++i) {
+      for (int axis = 0; axis < 3; ++axis)
+        stretched[k][i] += length(k) * axes[k][axis] * other.axes[i][axis] / other.length(i);
+    }
+  }
   double greatest = 0;
   for (int i = 0; i < 3; ++i) {
-    for (int j = 0; j <= i; ++j) greatest = std::max(greatest, std::abs(element(*this, i, j) - element(other, i, j)));
+    for (int j = 0; j <= i; ++j) {
+      double moment = i == j ? -1 : 0;
+      for (const Vector& axis : stretched) moment += axis[i] * axis[j];
+      greatest = std::max(greatest, std::abs(moment) / 2);
+    }
   }
   return greatest;
 }

@@ -14,8 +14,10 @@ struct Ellipsoid {
   Matrix axes{{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}}};
   Vector lengths{1, 1, 1};  // Over that of the long axis.
 
-  // The greatest change of an element of its tensor, in which the long axis counts as 1. So turning a round one, or
-  // turning a disc about its pole, is no change.
+  // The same, but never 0, since a sheet of no thickness cannot be stretched into a sphere.
+  double length(int k) const;
+  // About the greatest share by which its radius differs from the other's, in any direction. So a thin one must match
+  // in its thickness too, and turning a round one, or turning a disc about its pole, is no change.
   double difference_from(const Ellipsoid& other) const;
 };
 

@@ -18,7 +18,6 @@ constexpr uint64_t kUsualShells = 8, kMaxShells = 32;
 constexpr int kMaxRounds = 100;
 // A shell has settled once a round changes it by less than this, or than a few of its particles would.
 constexpr double kSettled = 3e-4, kParticlesThatWaver = 2;
-constexpr double kThinnest = 1e-6;  // A sheet of no thickness cannot be stretched into a sphere.
 
 // The places of xx, yx, yy, zx, zy and zz among the moments.
 size_t moment_of(int i, int j) { return std::max(i, j) * (std::max(i, j) + 1) / 2 + std::min(i, j); }
@@ -44,7 +43,8 @@ class Shell {
     pb::Binning binning;
     binning.mutable_centre()->Assign(centre_.begin(), centre_.end());
     for (int k = 0; k < 3; ++k) {
-      for (const double component : ellipsoid_.axes[k]) binning.mutable_orientation()->add_axes(component / length(k));
+      for (const double component : ellipsoid_.axes[k])
+        binning.mutable_orientation()->add_axes(component / ellipsoid_.length(k));
     }
     *binning.add_axes() = make_axis(pb::QUANTITY_R, 1, inner_, outer_);
     binning.set_count(true);
@@ -74,13 +74,11 @@ class Shell {
   }
 
  private:
-  double length(int k) const { return std::max(ellipsoid_.lengths[k], kThinnest); }
-
   Matrix in_run_axes(const Cells& sums) const {
     Matrix moments{};
     for (int k = 0; k < 3; ++k) {
       for (int l = 0; l < 3; ++l) {
-        const double along_axes = sums.mean(0, moment_of(k, l)) * length(k) * length(l);
+        const double along_axes = sums.mean(0, moment_of(k, l)) * ellipsoid_.length(k) * ellipsoid_.length(l);
         for (int i = 0; i < 3; ++i) {
           for (int j = 0; j < 3; ++j) moments[i][j] += along_axes * ellipsoid_.axes[k][i] * ellipsoid_.axes[l][j];
         }
