@@ -402,6 +402,10 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [The `groups` of a branch began with the first step of a later ancestor](closed/groups-began-with-a-strangers-step.md)
+- [`shape` called a shell converged while it shrank to a needle](closed/collapsing-shells-were-called-converged.md)
+- [`groups`, `bound` and `follow=group` missed the nucleus of a large system](closed/sampled-systems-missed-their-nucleus.md)
+- [A resting disc had a velocity, a patch for its bound mass, and satellites](closed/resting-discs-moved.md)
 - [Galaxies were guessed from the bits of IDs](closed/galaxies-were-guessed-from-ids.md)
 - [A stripped group left the list, and its nucleus had its mass](closed/merged-groups-come-back.md)
 - [Some queries timed out under the full load](closed/some-queries-time-out.md)

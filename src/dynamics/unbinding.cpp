@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "dynamics/neighbours.h"
+#include "dynamics/systems/patches.h"
+#include "dynamics/systems/peak.h"
 #include "dynamics/weights.h"
 #include "gravity/direct.h"
 #include "gravity/force_pass.h"
@@ -322,28 +324,88 @@ bool include_most_of(const BoundSystem& system, const Particles& particles) {
   return shared >= system.mass / 2;
 }
 
-BoundSystem unbind_about_nucleus(Start& start, const Hint& hint, const RoundRunner& run) {
-  const auto unbound = [&](const std::optional<Vector>& anchor, const std::optional<Vector>& frame) {
-    Unbinding unbinding(start, anchor, frame ? Unbinding::Frame::fixed : Unbinding::Frame::nucleus, frame);
-    while (!unbinding.finished()) run(unbinding.remaining().size(), [&] { unbinding.run_round(); });
-    return unbinding;
-  };
-  std::optional<Unbinding> last;
-  if (hint.velocity) last.emplace(unbound(std::nullopt, hint.velocity));
-  if (!last || last->remaining().empty()) last.emplace(unbound(hint.place, std::nullopt));
-  if (last->remaining().empty() || mass_of(last->remaining()) >= kNearlyAll * mass_of(start.particles))
-    return last->system();
+// Looks for the frame in which a system's own nucleus rests. That is not the frame that binds most, for one that moves
+// toward a tidal tail binds the tail too. See journal/decisions/frame-of-an-unbinding.md.
+class FrameSearch {
+ public:
+  FrameSearch(Start& start, const RoundRunner& run) : start_(start), run_(run) {}
+
+  BoundSystem find(const Hint& hint) {
+    std::optional<Unbinding> first;
+    if (hint.velocity) first.emplace(in_frame(*hint.velocity));
+    if (!first || first->remaining().empty())
+      first.emplace(finish(Unbinding(start_, hint.place, Unbinding::Frame::nucleus)));
+    const BoundSystem found = settle(*first);
+    if (has_nearly_all(found.mass) || start_.potentials.empty()) return found;
+
+    // In a disc, a frame that is a little off unbinds the side that moves against it. The nucleus of what stays then
+    // lies on the other side, and moves faster still. The peak of all the particles does not depend on what stays.
+    const Phase peak = peak_of_all(hint);
+    if (const std::optional<Phase> centre = centre_if_a_patch(found, peak)) return in_frame(centre->velocity).system();
+    const Unbinding at_peak = in_frame(peak.velocity, found.mass / kNearlyAll);
+    if (!at_peak.finished() || at_peak.remaining().empty()) return found;
+    const BoundSystem other = settle(at_peak);
+    if (const std::optional<Phase> centre = centre_if_a_patch(other, peak)) return in_frame(centre->velocity).system();
+    return other.mass > found.mass ? other : found;
+  }
+
+ private:
+  bool has_nearly_all(double mass) const { return mass >= kNearlyAll * mass_of(start_.particles); }
+
+  // A pass only loses mass. It is left unfinished once it has less than it needs to matter.
+  Unbinding finish(Unbinding pass, double least_mass = 0) const {
+    while (!pass.finished() && mass_of(pass.remaining()) >= least_mass)
+      run_(pass.remaining().size(), [&] { pass.run_round(); });
+    return pass;
+  }
+
+  Unbinding in_frame(const Vector& frame, double least_mass = 0) const {
+    return finish(Unbinding(start_, std::nullopt, Unbinding::Frame::fixed, frame), least_mass);
+  }
+
   // A frame is a guess, and what it has cost never returns. So all begin again in the frame that it has led to, until
   // that changes nothing.
-  for (int restart = 0; restart < kMaxRestarts; ++restart) {
-    const Unbinding next = unbound(std::nullopt, last->nucleus_velocity());
-    if (next.remaining().empty()) break;
-    const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
-    last.emplace(next);
-    if (less >= kNearlyAll * more) break;
+  BoundSystem settle(const Unbinding& first) const {
+    if (first.remaining().empty() || has_nearly_all(mass_of(first.remaining()))) return first.system();
+    std::optional<Unbinding> last(first);
+    for (int restart = 0; restart < kMaxRestarts; ++restart) {
+      const Unbinding next = in_frame(last->nucleus_velocity());
+      if (next.remaining().empty()) break;
+      const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
+      last.emplace(next);
+      if (less >= kNearlyAll * more) break;
+    }
+    return last->system();
   }
-  return last->system();
-}
+
+  Phase peak_of_all(const Hint& hint) const {
+    constexpr size_t kPasses = 4;
+    const Particles& all = start_.particles;
+    const auto deepest = static_cast<size_t>(std::ranges::min_element(start_.potentials) - start_.potentials.begin());
+    const Vector start = hint.place.value_or(position_of(start_.physics.grid, all, deepest));
+    Phase middle;
+    run_(kPasses * all.size(), [&] {
+      const Peak peak = peak_near(start_.physics, all, std::vector(all.size(), 1.0), start);
+      middle = {peak.nucleus.centre, velocity_of(peak.shells)};
+    });
+    if (std::isnan(middle.velocity[0])) middle.velocity = bulk_velocity(start_.physics.grid, all);
+    return middle;
+  }
+
+  std::optional<Phase> centre_if_a_patch(const BoundSystem& system, const Phase& peak) const {
+    if (!(system.mass > 0)) return std::nullopt;
+    const Physics& physics = start_.physics;
+    std::optional<Phase> found;
+    run_(start_.particles.size(), [&] {
+      const Well well = well_of(physics.G, bodies_of(physics, system.members), {system.nucleus, system.frame});
+      found = centre_of_its_disc(well, bodies_of(physics, start_.particles), peak);
+    });
+    return found;
+  }
+
+  Start& start_;
+  const RoundRunner& run_;
+};
 
 }  // namespace
 
@@ -364,13 +426,13 @@ Vector bulk_velocity(const Grid& grid, const Particles& particles) {
 BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
                                  const RoundRunner& run) {
   Start start{physics, particles};
-  return unbind_about_nucleus(start, hint, run);
+  return FrameSearch(start, run).find(hint);
 }
 
 BoundSystem unbind(const Physics& physics, const Particles& particles, const Hint& hint, const RoundRunner& run,
                    const Support& support) {
   Start start{physics, particles, support};
-  BoundSystem system = unbind_about_nucleus(start, hint, run);
+  BoundSystem system = FrameSearch(start, run).find(hint);
   const std::optional<Vector>& anchor = hint.place;
   const auto gains_from = [&](const std::optional<Vector>& first_frame) {
     if (system.mass >= kNearlyAll * mass_of(particles)) return false;

@@ -32,7 +32,8 @@ struct Hint {
 };
 
 // Each round finds the potential of the remaining particles alone, to the run's own accuracy. It then removes those
-// with positive energy. In the end the frame is that of the deepest ones.
+// with positive energy. In the end the frame is that of the deepest ones, unless they are a patch of a disc
+// (systems/patches.h). It is then that of the disc's centre, in which nothing may be bound.
 BoundSystem unbind_about_nucleus(const Physics& physics, const Particles& particles, const Hint& hint,
                                  const RoundRunner& run);
 

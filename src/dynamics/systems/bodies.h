@@ -23,6 +23,10 @@ Body body_of(const Physics& physics, const Particles& particles, size_t i);
 std::vector<Body> bodies_of(const Physics& physics, const Particles& particles);
 
 inline double distance(const Vector& a, const Vector& b) { return std::sqrt(squared_distance(a, b)); }
+inline Vector minus(const Vector& a, const Vector& b) { return {a[0] - b[0], a[1] - b[1], a[2] - b[2]}; }
+inline Vector cross(const Vector& a, const Vector& b) {
+  return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+}
 
 // By mass, or by count if they have none. There must be a body.
 Phase mean_of(std::span<const Body> bodies);

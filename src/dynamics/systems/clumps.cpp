@@ -16,12 +16,6 @@ constexpr size_t kShareInCore = 4;
 // A host that cannot bind its own particles still has a claim to them. This is a share of its potential at the clump.
 constexpr double kLeastBinding = 0.1;
 
-Vector minus(const Vector& a, const Vector& b) { return {a[0] - b[0], a[1] - b[1], a[2] - b[2]}; }
-
-Vector cross(const Vector& a, const Vector& b) {
-  return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
-}
-
 // A unit vector across both, or zero if both are.
 Vector axis_across(const Vector& a, const Vector& b) {
   for (const Vector& axis :

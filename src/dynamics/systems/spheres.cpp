@@ -24,9 +24,8 @@ constexpr int kMaxMoves = 100;
 // A sphere holds a peak if its stiffness is at least the first of these, plus the second over the root of its count.
 constexpr double kMinStiffness = 0.15;
 constexpr double kNoiseInStiffness = 2;
-// Local samples of this size are drawn from nested cubes about a sphere. The outermost has this half-width, in radii of
+// Local samples are drawn from nested cubes about a sphere. The outermost has this half-width, in radii of
 // the sphere, and each of the others is smaller by this factor. In a cusp they last for seven shrinks.
-constexpr double kLocalSample = 16384;
 constexpr int kNestedCubes = 3;
 constexpr double kCubeInRadii = 1.6;
 constexpr double kNesting = 2.2;
@@ -245,7 +244,6 @@ std::vector<Point> SphereSettler::points_within(const Sphere& sphere) const {
 }
 
 void SphereSettler::draw_about(const std::vector<Sphere>& spheres) {
-  constexpr double kWorthwhileGain = 2;
   std::vector<CubeSample> wanted;
   for (const Sphere& sphere : spheres) {
     double half_width = kCubeInRadii * sphere.radius;
@@ -253,7 +251,7 @@ void SphereSettler::draw_about(const std::vector<Sphere>& spheres) {
       const CubeSample& known = densest_covering(sphere.centre, half_width);
       if (known.share == 1) break;
       const double share = std::min(known.share * kLocalSample / known.expected_within(sphere.centre, half_width), 1.0);
-      if (share < 1 && share < kWorthwhileGain * known.share) continue;
+      if (share < 1 && share < kWorthwhileGainOfASample * known.share) continue;
       wanted.push_back({sphere.centre, half_width, share});
       if (share < 1) continue;
       // A draw costs a round of scans, however little it brings. In a wider cube the sphere can move and grow.
@@ -298,6 +296,32 @@ Sphere SphereSettler::find_nucleus(const Sphere& start, double leeway) {
   return best;
 }
 
+Sphere SphereSettler::core_about(const Sphere& nucleus) const {
+  constexpr double kWiderThanAnyKnot = 2;
+  constexpr double kNoiseOfTheDensest = 4;  // In standard errors, since it is the densest of hundreds of spheres.
+  const auto has_left = [&](const Sphere& sphere) {
+    return squared_distance(sphere.centre, nucleus.centre) > nucleus.radius * nucleus.radius;
+  };
+  Sphere core = nucleus;
+  for (int widenings = 0; widenings < kMaxWidenings; ++widenings) {
+    core = settle_roughly({core.centre, core.radius / kShrink});
+    if (core.holds_a_peak() && (has_left(core) || core.radius > kWiderThanAnyKnot * nucleus.radius)) break;
+  }
+  if (!core.holds_a_peak() || !has_left(core)) return nucleus;
+
+  const auto mass_at = [&](double share_of_the_way) {
+    Sphere probe = nucleus;
+    for (int axis = 0; axis < 3; ++axis)
+      probe.centre[axis] += share_of_the_way * (core.centre[axis] - nucleus.centre[axis]);
+    const std::vector<Point> points = points_within(probe);
+    double mass = 0;
+    for (const Point& point : points) mass += point.mass;
+    return points.size() < kFewestInASystem ? 0 : mass;
+  };
+  const double by_chance = 1 + kNoiseOfTheDensest * std::sqrt(2 / nucleus.effective_count);
+  return by_chance * std::min(mass_at(0.5), mass_at(1)) > mass_at(0) && mass_at(0) > 0 ? core : nucleus;
+}
+
 std::vector<size_t> labels_of_peak(const Sphere& sphere, std::span<const Point> within,
                                    const std::function<size_t(uint64_t id)>& label_of) {
   constexpr double kLeastPart = 0.1;  // Of the greatest.
@@ -331,7 +355,7 @@ Sphere nucleus_of(std::vector<Point> points, const Vector& start, double least_r
   std::ranges::nth_element(squared_radii, last);
   const double radius = std::max(std::sqrt(*last), least_radius);
   SphereSettler settler({.points = std::move(points)}, {}, least_radius, [](size_t, const auto& work) { work(); });
-  return settler.find_nucleus({start, radius}, kLeewayInRadii * radius);
+  return settler.core_about(settler.find_nucleus({start, radius}, kLeewayInRadii * radius));
 }
 
 void add_lone_bodies(std::vector<Point> all, double least_radius, std::vector<Sphere>& spheres) {

@@ -13,6 +13,9 @@
 namespace driftwell {
 
 constexpr double kMinRadiusInSoftenings = 2;  // The softened force erases smaller peaks.
+// A sample of this size is drawn about a sphere, if it would be so many times as dense as the last one.
+constexpr double kLocalSample = 16384;
+constexpr double kWorthwhileGainOfASample = 2;
 
 struct Point {
   Vector position;
@@ -67,6 +70,9 @@ class SphereSettler {
   // noise. A sphere that takes in too much of a host slides down to it, so none is taken that goes further than
   // `leeway`.
   Sphere find_nucleus(const Sphere& start, double leeway);
+  // The densest point of a flat core is a knot of noise, which may pass for a peak. This gives the core's own sphere if
+  // the nucleus is such a knot, and otherwise the nucleus. Draws nothing.
+  Sphere core_about(const Sphere& nucleus) const;
 
   // From the densest sample that covers it. Draws nothing.
   std::vector<Point> points_within(const Sphere& sphere) const;

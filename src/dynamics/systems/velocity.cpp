@@ -19,13 +19,17 @@ constexpr Fade kAgreement{3.5, 5};
 constexpr Fade kNoisier{1.2, 2};
 // Two sources about one nucleus are one system if their velocities differ by little, in dispersions of the nucleus.
 constexpr Fade kMerged{0.25, 0.5};
+// The error of the centre of a sphere that barely holds a peak, in its radii, times the root of its count. A mean of
+// its weighted points errs by 0.58 in a plane, and a stiffness of a fifth makes five times as much of that.
+constexpr double kErrorOfACentre = 2.9;
 
 struct Estimate {
   Vector velocity{};
   double mass = 0;
   double variance = 0;  // Of the particles' velocities.
   double squared_noise = 0;
-  double grain = 0;  // The mean mass of a particle, by mass. Bodies, such as black holes, are left out.
+  double grain = 0;     // The mean mass of a particle, by mass. Bodies, such as black holes, are left out.
+  double rotation = 0;  // Its angular velocity, times the radius of the nucleus.
 };
 
 void add_scaled(Vector& sum, const Vector& term, double factor) {
@@ -37,12 +41,17 @@ Estimate estimate_of(const Shells& shells, size_t count, double mass) {
   const std::span inner = std::span(shells).first(count);
   Estimate estimate{.mass = mass};
   std::array<double, kTypes> populations{};
+  Vector offset{}, spin{};
   for (const Shell& shell : inner) {
     for (size_t type = 0; type < kTypes; ++type) {
       add_scaled(estimate.velocity, shell[type].momentum, 1 / mass);
+      add_scaled(offset, shell[type].mass_times_offset, 1 / mass);
+      add_scaled(spin, shell[type].angular_momentum, 1 / mass);
       populations[type] += shell[type].population;
     }
   }
+  const double inertia = std::ldexp(0.5, 2 * static_cast<int>(count - 1));  // That of an even disc.
+  estimate.rotation = distance(spin, cross(offset, estimate.velocity)) / inertia;
   double particles = 0;
   for (const Shell& shell : inner) {
     for (size_t type = 0; type < kTypes; ++type) {
@@ -77,13 +86,16 @@ std::vector<Estimate> estimates_of(const Shells& shells) {
 
 // Besides its shot noise, a sphere of fine particles wanders, since the coarse ones about it kick it until it has the
 // energy of one of them. The two means share the inner particles, so only a part of that shows in their difference.
-double agreement_of(const Estimate& inner, const Estimate& wider) {
+// And a sphere that lies a little off the middle of a disc has the velocity with which the disc turns there.
+double agreement_of(const Estimate& nucleus, const Estimate& inner, const Estimate& wider) {
+  const double count = nucleus.squared_noise > 0 ? nucleus.variance / nucleus.squared_noise : INFINITY;
+  const double turning = inner.rotation * kErrorOfACentre / std::sqrt(count);
   const double squared_wander = inner.variance * wider.grain / inner.mass;
   const double difference = distance(inner.velocity, wider.velocity);
   const double outer_share = 1 - inner.mass / wider.mass;
-  const double noise = std::sqrt(std::max(outer_share * std::max(inner.squared_noise, squared_wander),
-                                          wider.squared_noise - (1 - 2 * outer_share) * inner.squared_noise));
-  return difference > 0 ? kAgreement.at(difference / noise) : 1;
+  const double squared_noise = std::max(outer_share * std::max(inner.squared_noise, squared_wander),
+                                        wider.squared_noise - (1 - 2 * outer_share) * inner.squared_noise);
+  return difference > 0 ? kAgreement.at(difference / std::sqrt(squared_noise + turning * turning)) : 1;
 }
 
 }  // namespace
@@ -94,6 +106,8 @@ void ShellSums::add(const ShellSums& others, double weight) {
   mass += weight * others.mass;
   add_scaled(momentum, others.momentum, weight);
   mass_times_squared_speed += weight * others.mass_times_squared_speed;
+  add_scaled(mass_times_offset, others.mass_times_offset, weight);
+  add_scaled(angular_momentum, others.angular_momentum, weight);
 }
 
 Shells shells_of(const Physics& physics, const Particles& particles, std::span<const double> stands_for,
@@ -110,6 +124,9 @@ Shells shells_of(const Physics& physics, const Particles& particles, std::span<c
     motion.mass += body.mass;
     add_scaled(motion.momentum, body.velocity, body.mass);
     motion.mass_times_squared_speed += body.mass * squared_distance(body.velocity, {});
+    const Vector offset = minus(body.position, centre);
+    add_scaled(motion.mass_times_offset, offset, body.mass / radius);
+    add_scaled(motion.angular_momentum, cross(offset, body.velocity), body.mass / radius);
   }
   return shells;
 }
@@ -140,7 +157,8 @@ Vector velocity_of(const Shells& shells) {
   for (size_t k = 1; k < spheres.size() && growing > 0; ++k) {
     const Estimate& wider = spheres[k];
     const double before = growing;
-    for (const Estimate& inner : std::span(spheres).first(k)) growing = std::min(growing, agreement_of(inner, wider));
+    for (const Estimate& inner : std::span(spheres).first(k))
+      growing = std::min(growing, agreement_of(spheres.front(), inner, wider));
     add_scaled(velocity, earlier, before - growing);
     earlier = best;
     const double share =
@@ -156,7 +174,7 @@ bool crosses_its_surroundings(const Shells& shells) {
   constexpr size_t kNearSpheres = 4;
   const std::vector<Estimate> spheres = estimates_of(shells);
   for (size_t k = 1; k < std::min(spheres.size(), kNearSpheres); ++k) {
-    if (agreement_of(spheres.front(), spheres[k]) < 1) return true;
+    if (agreement_of(spheres.front(), spheres.front(), spheres[k]) < 1) return true;
   }
   return false;
 }

@@ -17,6 +17,9 @@ struct ShellSums {
   double mass = 0;
   Vector momentum{};
   double mass_times_squared_speed = 0;
+  // About the centre, with lengths in radii of the nucleus.
+  Vector mass_times_offset{};
+  Vector angular_momentum{};
 
   // The others are a sample, each of which stands for `weight` times as much here.
   void add(const ShellSums& others, double weight);

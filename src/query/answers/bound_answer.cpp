@@ -111,7 +111,9 @@ Bound find_bound(Sampler& sampler, std::span<const IdRange> named, uint64_t coun
   const size_t source = sources.source_of(members.particles.id[nearest - bodies.begin()], *nearest);
   const Sample own = members.where(measurer.come_from(members.particles, {source}));
   const bool is_a_system = own.size() >= kFewestInASystem && mass_of(own.particles) > 0;
-  bound.middle = measurer.locate(source, is_a_system ? own : members, bound.remnant.nucleus).middle;
+  family->own_source = source;
+  if (is_a_system) family->sources = {source};
+  bound.middle = measurer.locate(*family, is_a_system ? own : members, bound.remnant.nucleus).middle;
   return bound;
 }
 

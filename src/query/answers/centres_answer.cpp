@@ -108,6 +108,7 @@ Sightings find_nuclei(StepReader& reader, const PeakSurvey& survey, std::span<co
   for (const DensityPeak& peak : peaks.first(std::min(count, peaks.size()))) spheres.push_back(about(peak));
   settler.draw_about(spheres);
   for (size_t i = 0; i < spheres.size(); ++i) spheres[i] = settler.find_nucleus(spheres[i], peaks[i].saddle_distance);
+  spheres.front() = settler.core_about(spheres.front());  // No saddle has shown that the densest peak is one.
   points.insert(points.end(), rare.begin(), rare.end());
   Sightings seen;
   reader.compute(points.size(), [&] {

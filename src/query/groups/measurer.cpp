@@ -1,5 +1,8 @@
 #include "query/groups/measurer.h"
 
+#include "dynamics/systems/patches.h"
+#include "dynamics/systems/peak.h"
+
 namespace driftwell {
 namespace {
 
@@ -8,6 +11,15 @@ constexpr size_t kShareForACloserLook = 4;
 constexpr int kMaxCloserLooks = 3;
 // A system's own source has most of its mass, so each of its other ranges of IDs needs only this share of the sample.
 constexpr uint64_t kShareOfOtherRanges = 4;
+
+// A closer look sees nothing of the disc or the ring from which its ball was cut.
+bool is_a_patch_of(const Physics& physics, const Remnant& closer, const Ball& ball, const Sample& wider) {
+  std::vector<Body> bodies = bodies_of(physics, wider.particles);
+  std::erase_if(bodies, [&](const Body& body) { return ball.holds(body); });
+  std::ranges::copy(bodies_of(physics, closer.candidates.particles), std::back_inserter(bodies));
+  const Well well = well_of(physics.G, bodies_of(physics, closer.members.particles), {closer.nucleus, closer.frame});
+  return centre_of_its_disc(well, bodies, mean_of(bodies)).has_value();
+}
 
 }  // namespace
 
@@ -147,12 +159,19 @@ std::optional<Ball> Measurer::closer_look_at(const Remnant& remnant, const Measu
 Remnant Measurer::unbind(const Measurement& measurement) {
   Remnant remnant = unbind_in(measurement, measurement.ball);
   const double source_mass = mass_of(remnant.candidates.particles);
+  const Sample widest = remnant.members.size() == 0 ? remnant.candidates : Sample();
   for (int look = 0; look < kMaxCloserLooks; ++look) {
     const std::optional<Ball> ball = closer_look_at(remnant, measurement);
     if (!ball) break;
     Remnant closer = unbind_in(measurement, ball);
     if (!closer.candidates.is_whole && remnant.members.size() > 0 && closer.members.size() <= remnant.members.size())
       break;
+    bool is_a_patch = false;
+    if (remnant.members.size() == 0 && closer.members.size() > 0) {
+      now_.reader().compute(kItemsInAPass * (widest.size() + closer.candidates.size()),
+                            [&] { is_a_patch = is_a_patch_of(now_.physics(), closer, *ball, widest); });
+    }
+    if (is_a_patch) break;
     const bool has_gained_little = remnant.members.size() > 0 && closer.members.size() < 2 * remnant.members.size();
     remnant = std::move(closer);
     if (has_gained_little) break;
@@ -189,15 +208,50 @@ System Measurer::describe(const Measurement& measurement, const Remnant& remnant
   return system;
 }
 
+// A sample runs out of particles before its sphere has shrunk to the nucleus, so denser ones are drawn about that.
+Sphere Measurer::close_in_on(const Place& place, Measurement measurement, const Sample& members) {
+  constexpr double kReachInRadii = 2;
+  const Physics& physics = now_.physics();
+  Well well;
+  now_.reader().compute(kItemsInAPass * members.size(),
+                        [&] { well = well_of(physics.G, bodies_of(physics, members.particles), place.middle); });
+  measurement.count = kLocalSample;
+  measurement.is_rough = false;
+  Sphere sphere{place.middle.position, place.radius};
+  for (Sample known = members; !known.is_whole;) {
+    const Ball ball{{sphere.centre}, kReachInRadii * sphere.radius};
+    const auto within =
+        std::ranges::count_if(bodies_of(physics, known.particles), [&](const Body& body) { return ball.holds(body); });
+    if (kWorthwhileGainOfASample * static_cast<double>(within) > kLocalSample) break;
+    known = draw_candidates(measurement, ball);
+    Sphere closer;
+    now_.reader().compute(kItemsInAPass * known.size(), [&] {
+      Mask is_member;
+      for (const Body& body : bodies_of(physics, known.particles)) is_member.push_back(well.energy_of(body) < 0);
+      known = known.where(is_member);
+      if (std::cmp_less_equal(known.size(), within) || !(mass_of(known.particles) > 0)) return;
+      SphereSettler settler({.points = points_of(physics, known.particles, known.stands_for)}, {},
+                            least_radius_for(physics, known.particles), [](size_t, const auto& work) { work(); });
+      closer = settler.find_nucleus(sphere, 0);
+    });
+    if (closer.radius == 0 || distance(closer.centre, sphere.centre) + closer.radius > ball.radius) break;
+    if (std::exchange(sphere, closer).radius <= closer.radius) break;
+  }
+  return sphere;
+}
+
 // A sample's mean velocity is noisy, so the pool sums the whole source if a range of IDs selects it.
-Place Measurer::locate(size_t source, const Sample& members, const Vector& start) {
-  const Place place = place_of(now_.reader(), members, start);
-  const size_t label = sources_.all[source].label;
+Place Measurer::locate(const Measurement& measurement, const Sample& members, const Vector& start) {
+  Place place = place_of(now_.reader(), members, start);
+  if (members.is_whole) return place;
+  const Sphere nucleus = close_in_on(place, measurement, members);
+  place.middle.position = nucleus.centre;
+  const size_t label = sources_.all[measurement.own_source].label;
   const std::vector<IdRange> ranges = sources_.labels.ranges_of(label);
-  if (members.is_whole || sources_.is_divided(label) || ranges.size() != 1) return place;
+  if (sources_.is_divided(label) || ranges.size() != 1) return place;
   double count = 0;
   for (const double stands_for : members.stands_for) count += stands_for;
-  const Surroundings all{{place.middle.position, place.radius}};
+  const Surroundings all{nucleus};
   const Place summed = measure_places(now_.reader(), now_.selection_of({ranges.front()}), count, {&all, 1}).front();
   return summed.density > 0 ? summed : place;
 }

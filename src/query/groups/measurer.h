@@ -54,8 +54,8 @@ class Measurer {
   Remnant unbind(const Measurement& measurement);
   // The remnant must have members.
   System describe(const Measurement& measurement, const Remnant& remnant) const;
-  // Of the system that these members of that source make, whose nucleus is near `start`.
-  Place locate(size_t source, const Sample& members, const Vector& start);
+  // Of the system that these members make, whose nucleus is near `start`. They are from that measurement's sources.
+  Place locate(const Measurement& measurement, const Sample& members, const Vector& start);
 
   // The particles must be of the present step, and sorted by ID.
   Mask come_from(const Particles& particles, const SourceSet& sources);
@@ -66,6 +66,7 @@ class Measurer {
   Remnant unbind_in(const Measurement& measurement, const std::optional<Ball>& ball);
   Sample draw_candidates(const Measurement& measurement, const std::optional<Ball>& ball);
   std::optional<Ball> closer_look_at(const Remnant& remnant, const Measurement& measurement) const;
+  Sphere close_in_on(const Place& place, Measurement measurement, const Sample& members);
 
   Sampler& now_;
   Sampler& then_;

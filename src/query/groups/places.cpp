@@ -1,6 +1,6 @@
 #include "query/groups/places.h"
 
-#include "dynamics/systems/velocity.h"
+#include "dynamics/systems/peak.h"
 
 namespace driftwell {
 namespace {
@@ -23,6 +23,9 @@ pb::Binning binning_of_motions(const Vector& centre, const pb::Binning::Axis& ra
   *binning.add_axes() = type_axis();
   for (const pb::Quantity quantity : {pb::QUANTITY_VX, pb::QUANTITY_VY, pb::QUANTITY_VZ}) add_moment(binning, quantity);
   add_moment(binning, pb::QUANTITY_SPEED, pb::QUANTITY_SPEED);
+  for (const pb::Quantity quantity :
+       {pb::QUANTITY_X, pb::QUANTITY_Y, pb::QUANTITY_Z, pb::QUANTITY_LX, pb::QUANTITY_LY, pb::QUANTITY_LZ})
+    add_moment(binning, quantity);
   return binning;
 }
 
@@ -30,18 +33,9 @@ pb::Binning binning_of_motions(const Vector& centre, const pb::Binning::Axis& ra
 
 Place place_of(const StepReader& reader, const Sample& members, const Vector& start) {
   constexpr uint64_t kPasses = 4;
-  const Physics& physics = reader.physics();
   Place place;
   reader.compute(kPasses * kItemsInAPass * members.size(), [&] {
-    std::vector<Point> points;
-    double softening = INFINITY;
-    for (size_t i = 0; i < members.size(); ++i) {
-      const Body body = body_of(physics, members.particles, i);
-      points.push_back({body.position, body.mass, body.mass > 0 ? body.mass / members.stands_for[i] : 0});
-      softening = std::min(softening, body.softening);
-    }
-    const Sphere nucleus = nucleus_of(std::move(points), start, kMinRadiusInSoftenings * softening);
-    const Shells shells = shells_of(physics, members.particles, members.stands_for, nucleus.centre, nucleus.radius);
+    const auto [nucleus, shells] = peak_near(reader.physics(), members.particles, members.stands_for, start);
     place = place_from(nucleus, shells, shells.front());
   });
   return place;
@@ -52,6 +46,7 @@ std::vector<Place> measure_places(StepReader& reader, const pb::Selection& selec
   struct Scan {
     Shell* first = nullptr;  // Its sums are added to this shell and the next ones.
     double share = 1;
+    double radius = 0;  // Of the nucleus.
   };
   std::vector<Scan> scans;
   std::vector<pb::Selection> cubes;
@@ -62,7 +57,7 @@ std::vector<Place> measure_places(StepReader& reader, const pb::Selection& selec
   for (size_t place = 0; place < surroundings.size(); ++place) {
     const Sphere& nucleus = surroundings[place].nucleus;
     const auto add = [&](const Scan& scan, const IdRange& ids, const pb::Binning::Axis& radii) {
-      scans.push_back(scan);
+      scans.emplace_back(scan).radius = nucleus.radius;
       thin(cubes.emplace_back(within_cube(with_ids(selection, ids), nucleus.centre, radii.high())), scan.share);
       binnings.push_back(binning_of_motions(nucleus.centre, radii));
     };
@@ -86,12 +81,13 @@ std::vector<Place> measure_places(StepReader& reader, const pb::Selection& selec
     const Cells cells(binnings[k], reader.physics().grid, std::move(sums[k]));
     for (size_t cell = 0; cell < size_t{binnings[k].axes(0).bins()} * kTypes; ++cell) {
       const auto summed = static_cast<double>(cells.count(cell));
+      const auto vector_at = [&](size_t first, double unit) {
+        return Vector{cells.moment(cell, first) / unit, cells.moment(cell, first + 1) / unit,
+                      cells.moment(cell, first + 2) / unit};
+      };
       scans[k].first[cell / kTypes][cell % kTypes].add(
-          {summed,
-           summed,
-           cells.mass(cell),
-           {cells.moment(cell, 0), cells.moment(cell, 1), cells.moment(cell, 2)},
-           cells.moment(cell, 3)},
+          {summed, summed, cells.mass(cell), vector_at(0, 1), cells.moment(cell, 3), vector_at(4, scans[k].radius),
+           vector_at(7, scans[k].radius)},
           1 / scans[k].share);
     }
   }

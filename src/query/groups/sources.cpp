@@ -231,7 +231,9 @@ class ClumpSearch {
         return host.mass / (apart * apart * apart);
       };
       const auto host = std::ranges::max_element(hosts, {}, tide_of);
-      Background background{common.value_or(host->middle)};
+      // A peak that binds nothing may lie anywhere on a ring, so nothing need orbit it.
+      const bool has_no_host = host == hosts.begin() && !main_peak_binds_;
+      Background background{common.value_or(has_no_host ? middle_of(whole_) : host->middle)};
       if (host != hosts.begin()) background.hosts.push_back(*host->well);
       for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
       std::optional<Clump> clump = nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest);
@@ -347,6 +349,7 @@ class ClumpSearch {
     const RoundRunner run = runner_of(sampler_.reader());
     const Sample unclaimed = without(clumps_);
     const BoundSystem first = unbind_about_nucleus(physics, unclaimed.particles, hint(), run);
+    if (clumps_.empty()) main_peak_binds_ = !first.members.empty();
     const Sample rest = unclaimed.where(unclaimed.among(first.members), false);
     if (rest.size() < kFewestBehind) return false;
     const BoundSystem behind = unbind_about_nucleus(physics, rest.particles, {}, run);
@@ -366,6 +369,7 @@ class ClumpSearch {
     if (!nuclei_.empty()) nuclei_.erase(nuclei_.begin());
     if (!first.members.empty()) nuclei_.push_back(nucleus_of(first, unclaimed));
     nuclei_.push_back(found);
+    main_peak_binds_ = true;
     return true;
   }
 
@@ -388,6 +392,7 @@ class ClumpSearch {
   const Sample whole_;
   std::vector<Nucleus> nuclei_;  // The heaviest first.
   std::vector<Clump> clumps_;
+  bool main_peak_binds_ = true;
 };
 
 }  // namespace

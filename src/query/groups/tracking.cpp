@@ -22,7 +22,7 @@ std::optional<Group> group_from(Measurer& measurer, const StepReader& reader, co
     group.mass += members.particles.mass[i];
     group.type_masses[members.particles.type[i]] += members.particles.mass[i];
   }
-  group.place = measurer.locate(measurement.own_source, members, remnant.nucleus);
+  group.place = measurer.locate(measurement, members, remnant.nucleus);
   reader.compute(kItemsInAPass * members.size(), [&] {
     group.profile = {reader.physics().G, bodies_of(reader.physics(), members.particles), group.place.middle.position};
   });

@@ -1,0 +1,28 @@
+# The frame of an unbinding
+
+**The problem.** Whether a particle is bound depends on the frame. Ours was the mean velocity of the deepest particles that the last frame had left, and [in a disc that ran away](../bugs/closed/resting-discs-moved.md).
+We measured each option on the seeded galaxies of `tests/support/lone_galaxies.py`, with 6,000 stars and three steps each. With the old rule, 43 of the first 48 steps had a velocity that was over 10 km/s off, a false group, or over 3% too little bound mass.
+
+| Option | Result |
+|---|---|
+| Also unbind in the frame of the peak of density, and keep the heavier result | Not enough, so not built alone. In 18 of those 48 steps the disc binds nothing at rest, while a patch binds a sixth of it. One disc bound 4.43 both at rest and at 155 km/s |
+| Keep the heaviest of all frames, and drop a result if its well holds as much at other places on its orbit | 2 of the 48 steps were still off. But one stripped satellite became 17% too heavy, and another passed for a patch and became 9% too light |
+| Keep the old frame, drop only what the controls match, and let the peak's frame only begin a second search | The satellites were right again. But the frame runs to the densest arm of an evolved disc, where the controls hold under half as much, so six more of 189 steps had a patch |
+| Also drop any result that reaches over a centre about which the particles turn | Two discs still had five groups, since their peak was itself a knot in an arm |
+| **That about the peak or the centre of mass, whichever the particles turn about more** | Chosen. No step has a false group from its first step |
+
+**Heavier is not truer.** We had expected the heaviest result to be the right one, and a definition without any frame. So we searched all frames for eight stripped satellites, by direct sums.
+One that binds 177 particles in the frame of its nucleus binds 256 in a frame that moves 50 km/s toward its tidal tail, and the others gained 1 to 16%. That is the same runaway, with shear in place of rotation.
+So a system that does not turn keeps the frame in which its own nucleus rests. The frame of the peak of all its particles includes the tails, and there bound 208.
+
+**What is left.** In 10 of 189 steps a query is still over 10 km/s off, or lists a second centre or group. Nine of these have a live halo of only 6,000 particles, each of which outweighs 10 to 50 stars and raises knots in the disc. `centres` then gives such a knot, which is the densest point.
+
+## The velocity of a disc
+
+A sphere that lies a little off the middle of a disc has the velocity with which the disc turns there. The centre of a disc without a bulge errs by a tenth of its sphere's radius, so that gave 10 to 33 km/s, and made the nucleus seem to cross its surroundings.
+[The growing sphere](tracked-systems.md#one-velocity) now counts that as noise: the sphere's angular velocity times the error of its centre. This needs six more sums in each shell. A system that does not turn gets no such allowance, so a real drift of its halo still shows.
+
+## Knots
+
+The densest point of a thin disc is a knot of noise, which passed for a peak in 2 of 120 discs. A nucleus now gives way to the wider sphere about it, if it is no denser than that one's middle within four standard errors.
+We first asked for a contrast of two, as between other peaks. That lost a faint satellite that crosses its host's core.
