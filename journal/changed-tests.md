@@ -725,3 +725,9 @@ The network's thread wrote that line at 39.859 s, and the server said that it li
 The test now also waits for that second line. It still asks once, and still demands a 503.
 
 **Justified, and as strict,** by the verdict of a model that did not write it and ran nothing. The server logs that line only after it has opened its HTTP port, so the old wait was a race in the test. The assertion is the same, and a21affa3 is a commit of its own.
+
+## The models have a version 6
+
+`Model`'s test of the newest version expects 6 in place of 5, and now also checks that the defaults of release 0.8 give 5. The test of senseless parameters asks for version 7 in place of 6. Both keep their assertions.
+
+Review: pending

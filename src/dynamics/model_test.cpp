@@ -155,7 +155,8 @@ TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
 // Runs store such a text, so its particles must never change. The test above does the same for version 1.
 TEST(Model, ANewEncounterIsOfTheNewestVersionWhoseBitsAreFixedToo) {
   const std::string given = "encounter:n=500,galaxies=3,2.eccentricity=0.8,3.black_hole_mass=1e-3";
-  EXPECT_EQ(with_newest_version(given), given + ",version=5");
+  EXPECT_EQ(with_newest_version(given), given + ",version=6");
+  EXPECT_EQ(with_newest_version(given, ModelDefaults::of_0_8), given + ",version=5");
   EXPECT_EQ(tally(generate_all(*Model::parse(given + ",version=5"))).state.hex(), "5de687be934e99bc86f5aabeced1b99c");
   EXPECT_EQ(with_newest_version(given, ModelDefaults::of_0_7), given + ",version=4");
   EXPECT_EQ(tally(generate_all(*Model::parse(given + ",version=4"))).state.hex(), "5de687be934e99bc86f5aabeced1b99c");

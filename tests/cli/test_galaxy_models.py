@@ -202,7 +202,7 @@ def assert_refused(driftwell, ic, words):
     ("encounter:eccentricity=0.5,separation=100", "apocentre 30"), ("encounter:separation=5", "never has"),
     ("encounter:3.inclination=5", "no parameter '3.inclination'"), ("encounter:1.pericentre=5", "galaxy 1 has no"),
     ("encounter:n=100,1.n=100", "add up to 100"), ("encounter:n=100,1.n=40,2.n=40", "add up to 80"),
-    ("encounter:alone=3", "alone must"), ("encounter:version=6", "version must"),
+    ("encounter:alone=3", "alone must"), ("encounter:version=7", "version must"),
     ("encounter:2.x=5,2.pericentre=3", "no parameter 'pericentre'"), ("missing.toml", "no such file"),
 ])
 def test_senseless_parameters_are_refused_with_the_reason(ic, words, driftwell):
