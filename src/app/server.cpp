@@ -17,6 +17,7 @@
 #include "app/handover_note.h"
 #include "app/server_folder.h"
 #include "cluster/catalog/member_check.h"
+#include "cluster/catalog/physics_support.h"
 #include "cluster/consensus/told_dates.h"
 #include "gravity/force_pass.h"
 #include "platform/event_loop.h"
@@ -140,6 +141,7 @@ class Server {
   void run(bool has_just_founded) {
     node_.emplace(Environment{loop_, workers_, net_, disk_, store_, signatures_}, node_options(has_just_founded));
     observe(node_->view());
+    tell_of_other_physics();
     try {
       credentials_.save_access();
     } catch (const DiskError& error) {
@@ -371,6 +373,14 @@ class Server {
       const bool is_final = node_->view()->caught_up ? is_revoked || is_dropped_guest : !why.ends_with(kMayBeOutOfDate);
       if (leaderless() && is_final) exit(kRefusedStatus, why);
     });
+  }
+
+  // If no server can compute the runs, there is no leader to say so.
+  void tell_of_other_physics() const {
+    pb::NodeStatus own;
+    own.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
+    if (const std::string why = physics_mismatch(*node_->view()->config, own); !why.empty())
+      spdlog::error("This server waits, since {}", why);
   }
 
   void begin_leaving() {

@@ -2,8 +2,10 @@
 
 #include <random>
 
+#include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/standing.h"
 #include "formats/box_size.h"
+#include "gravity/force_pass.h"
 #include "store/spill.h"
 #include "store/wire.h"
 
@@ -14,6 +16,7 @@ pb::Run describe_run(const InitialConditions& ic, pb::Run settings) {
   std::random_device random;
   run.set_id(std::uniform_int_distribution<RunId>(1)(random));
   *run.mutable_physics() = to_wire(ic.physics);
+  record_known_answer(run, known_answer(ic.physics.version));
   run.set_start_time(ic.start_time);
   (*run.mutable_labels())[Units::kLabel] = ic.units.encode();
   if (ic.box_size > 0) (*run.mutable_labels())[kBoxSizeLabel] = fmt::format("{}", ic.box_size);

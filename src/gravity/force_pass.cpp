@@ -104,15 +104,19 @@ void finish_alone(ForcePass& pass, uint64_t count) {
   while (!pass.finished()) pass.advance();
 }
 
+uint64_t known_answer(uint32_t version) {
+  uint64_t answer =
+      version ^ fingerprint(version, Kernel::spline, 1e-3, 4200) ^ fingerprint(version, Kernel::plummer, 1e-4, 300);
+  if (version >= kFirstVersionThatWalksAgain) answer ^= fingerprint_where_pulls_cancel(version, 1e-3);
+  if (version >= kFirstVersionThatSumsDirectly) answer ^= fingerprint_where_pulls_cancel(version, 1e-6);
+  return answer;
+}
+
 const std::map<uint32_t, uint64_t>& known_answers() {
   static const std::map<uint32_t, uint64_t> answers = [] {
     std::map<uint32_t, uint64_t> found;
-    for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version) {
-      found[version] =
-          version ^ fingerprint(version, Kernel::spline, 1e-3, 4200) ^ fingerprint(version, Kernel::plummer, 1e-4, 300);
-      if (version >= kFirstVersionThatWalksAgain) found[version] ^= fingerprint_where_pulls_cancel(version, 1e-3);
-      if (version >= kFirstVersionThatSumsDirectly) found[version] ^= fingerprint_where_pulls_cancel(version, 1e-6);
-    }
+    for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version)
+      found[version] = known_answer(version);
     return found;
   }();
   return answers;

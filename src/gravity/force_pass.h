@@ -49,6 +49,8 @@ std::vector<Force> compute_potentials(const Physics& physics, const Particles& p
 // For each physics version that this program has, a fingerprint of a small fixed force calculation. Servers that differ
 // in one must not work together.
 const std::map<uint32_t, uint64_t>& known_answers();
+// Computes one of them.
+uint64_t known_answer(uint32_t version);
 
 // Who owns each range of the curve. A server may own any set of ranges, and a range may be empty.
 struct Decomposition {

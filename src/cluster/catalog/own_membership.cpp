@@ -6,6 +6,7 @@
 
 #include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/member_check.h"
+#include "cluster/catalog/physics_support.h"
 #include "cluster/consensus/quorum.h"
 
 namespace driftwell {
@@ -27,6 +28,10 @@ pb::Enrolment OwnMembership::enrolment() const {
 
 bool OwnMembership::must_obey(const pb::Decommission& order, bool has_taken_part, bool is_in_touch) {
   if (order.incarnation() != context_.incarnation) return false;
+  if (order.refused() && order.why().starts_with(kOtherPhysics)) {
+    if (!std::exchange(has_told_of_physics_, true)) spdlog::error("This server waits, since {}", order.why());
+    return false;
+  }
   const pb::Command& command = order.command();
   if (order.is_carried_out()) {
     const Order removal = read_own_removal(command.signed_request());

@@ -35,6 +35,7 @@ class OwnMembership {
   const MetadataLog& metadata_;
   bool asked_to_leave_ = false;
   bool has_declined_to_leave_ = false;
+  bool has_told_of_physics_ = false;
   int64_t earlier_removal_ = 0;  // The serial number of a removal of this name from before this process took part.
 };
 

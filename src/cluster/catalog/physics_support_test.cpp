@@ -40,8 +40,29 @@ TEST(PhysicsSupport, AWrongAnswerForAnyVersionKeepsAServerOut) {
 
 TEST(PhysicsSupport, ANewRunNeedsAVersionThatEveryServerHas) {
   const Participants participants{{1, server_with({4, 5})}, {2, server_with({4})}};
-  EXPECT_EQ(lack_of_version(participants, 4), "");
-  EXPECT_NE(lack_of_version(participants, 5), "");
+  EXPECT_EQ(lack_of_physics(participants, pool_with_runs_of({4}).runs(0)), "");
+  EXPECT_NE(lack_of_physics(participants, pool_with_runs_of({5}).runs(0)), "");
+}
+
+// The leader and the server agree with each other here, as after an upgrade of the whole pool.
+TEST(PhysicsSupport, ARunNeedsTheAnswerThatItHasRecorded) {
+  const pb::NodeStatus server = server_with({kPhysicsVersion});
+  for (const uint64_t difference : {0, 1}) {
+    pb::ClusterConfig config = pool_with_runs_of({kPhysicsVersion});
+    record_known_answer(*config.mutable_runs(0), known_answer(kPhysicsVersion) ^ difference);
+    EXPECT_EQ(physics_mismatch(config, server).starts_with(kOtherPhysics), difference != 0);
+    EXPECT_EQ(lack_of_physics({{1, server}}, config.runs(0)).empty(), difference == 0);
+  }
+}
+
+TEST(PhysicsSupport, ARunOfAnOlderReleaseNeedsTheAnswerOfThatRelease) {
+  for (uint32_t version = kOldestPhysicsVersion; version <= 12; ++version) {
+    const pb::Run run = pool_with_runs_of({version}).runs(0);
+    pb::NodeStatus server = server_with({version});
+    EXPECT_EQ(lack_of_physics({{1, server}}, run), "");
+    server.mutable_known_answers()->at(version) ^= 1;
+    EXPECT_NE(lack_of_physics({{1, server}}, run), "");
+  }
 }
 
 }  // namespace

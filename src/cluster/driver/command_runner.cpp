@@ -340,7 +340,7 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       return why.empty() ? accept() : refuse(why);
     }
     case pb::Command::kSubmit: {
-      const std::string lack = lack_of_version(lead_.participants(), command.submit().run().physics().version());
+      const std::string lack = lack_of_physics(lead_.participants(), command.submit().run());
       Deletions(lead_.config(), context_.signatures).skip_taken_numbers(replicator.amend(), command.submit().run());
       return lack.empty() ? submit_run(replicator.amend(), inputs, command) : refuse(lack);
     }
