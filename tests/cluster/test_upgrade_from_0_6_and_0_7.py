@@ -1,4 +1,4 @@
-"""A pool of 0.6 or 0.7 keeps its runs, pins, tokens, series and snapshots through an upgrade, and guards them then."""
+"""A pool of 0.6 to 0.8 keeps its runs, pins, tokens, series and snapshots through an upgrade, and guards them then."""
 
 import json
 import re
@@ -15,7 +15,7 @@ COUNT = 1000
 IC, LIVE_IC = f"plummer:n={COUNT},seed=3", "plummer:n=300,seed=4"
 NAMES = "abcde"
 SNAPSHOTS = 0, 10, 20
-PHYSICS_VERSIONS = {"0.6": 10, "0.7": 11}
+PHYSICS_VERSIONS = {"0.6": 10, "0.7": 11, "0.8": 12}
 
 pytestmark = needs_old_releases
 
@@ -62,7 +62,8 @@ def run_with_snapshots(labs, name):
 
 
 @pytest.mark.parametrize("release, stop, in_turn", [("0.6", kill, True), ("0.6", kill, False), ("0.7", leave, True),
-                                                    ("0.7", kill, True), ("0.7", kill, False)])
+                                                    ("0.7", kill, True), ("0.7", kill, False), ("0.8", leave, True),
+                                                    ("0.8", kill, False)])
 def test_everything_outlasts_the_upgrade_and_a_removal_after_it(release, stop, in_turn, tmp_path, monkeypatch):
     with old_pool(release, tmp_path, NAMES, monkeypatch) as labs:
         token, revoked = (labs.operate("token", name).stdout.strip() for name in ("ada", "eve"))

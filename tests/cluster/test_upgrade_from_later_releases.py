@@ -1,6 +1,6 @@
-"""Pools that releases 0.1.0 to 0.7.0 wrote go on, replay and verify, and keep their tokens and revocations.
+"""Pools that releases 0.1.0 to 0.8.0 wrote go on, replay and verify, and keep their tokens and revocations.
 
-The programs were those of 951aeee, c900636, b5aff96, 03e6405, eb82e7a, 0b7dbf46 and a412eb5d.
+The programs were those of 951aeee, c900636, b5aff96, 03e6405, eb82e7a, 0b7dbf46, a412eb5d and bf47f666.
 test_upgrade.py has pools of an earlier 0.1.
 Each archive holds the folder of such a pool, with its keys, which guard nothing else. This makes one, and from
 0.7.0 on it has a series and snapshots too:
@@ -54,7 +54,7 @@ def write_archive(release, folder):
         archive.add(folder, ".", filter=lambda file: None if LEFT_OUT.intersection(Path(file.name).parts) else file)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 def test_a_stored_pool_goes_on(release, start_pool, tmp_path):
     shutil.unpack_archive(archive_of(release), tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())

@@ -8,7 +8,7 @@ from support import program
 from support.consortium import Consortium
 from support.program import BINARY, ROOT, driftwell, wait_until
 
-RELEASES = {release: ROOT / f"build/previous-{release}/build/bin/driftwell" for release in ("0.6", "0.7")}
+RELEASES = {release: ROOT / f"build/previous-{release}/build/bin/driftwell" for release in ("0.6", "0.7", "0.8")}
 
 needs_old_releases = pytest.mark.skipif(not all(path.exists() for path in RELEASES.values()),
                                         reason="tools/build-previous.sh has not built the earlier releases")
