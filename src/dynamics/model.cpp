@@ -30,7 +30,7 @@ constexpr double kCollapseStepOverAdvised = 0.5;
 
 constexpr double kShareInABody = 0.99;  // Of the mass, within ExtendedBody::radius.
 
-constexpr uint32_t kPhysicsVersionOf0_6 = 10, kPhysicsVersionOf0_7 = 11;
+constexpr uint32_t kPhysicsVersionOf0_6 = 10, kPhysicsVersionOf0_7 = 11, kPhysicsVersionOf0_8 = 12;
 
 // Every server looks at every block, and a slice should hold many.
 constexpr uint64_t kMaxBlocks = 300'000;
@@ -144,7 +144,8 @@ size_t most_types_in(const std::string& ic) {
 }
 
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version) {
-  if (!asked_physics_version || *asked_physics_version > kPhysicsVersionOf0_7) return ModelDefaults::current;
+  if (!asked_physics_version || *asked_physics_version > kPhysicsVersionOf0_8) return ModelDefaults::current;
+  if (*asked_physics_version == kPhysicsVersionOf0_8) return ModelDefaults::of_0_8;
   if (*asked_physics_version == kPhysicsVersionOf0_7) return ModelDefaults::of_0_7;
   return *asked_physics_version == kPhysicsVersionOf0_6 ? ModelDefaults::of_0_6 : ModelDefaults::before_0_6;
 }
@@ -153,6 +154,7 @@ std::string with_newest_version(const std::string& ic, ModelDefaults defaults) {
   const std::string name = ic.substr(0, ic.find(':'));
   if ((name != "encounter" && name != "galaxy") || KeyValues("model", ic).has("version")) return ic;
   const int version = defaults == ModelDefaults::current  ? galaxy::kModelVersion
+                      : defaults == ModelDefaults::of_0_8 ? galaxy::kFirstVersionAmongOthers
                       : defaults == ModelDefaults::of_0_7 ? galaxy::kFirstVersionAtRestAtAnySize
                       : defaults == ModelDefaults::of_0_6 ? galaxy::kFirstVersionAtRest
                                                           : galaxy::kFirstVersionAtRest - 1;
@@ -169,6 +171,11 @@ std::string with_surroundings(const std::string& ic, const ExternalPotentials& e
   if (!has_own_softenings && given.name() == "encounter" && !given.has("fine_companions"))
     text = with_entry(text, "fine_companions=shared");
   return text;
+}
+
+Physics physics_named_in(const std::string& ic) {
+  KeyValues given("model", ic);
+  return galaxy::read_surroundings(given, given.positive("G", kGadgetG));
 }
 
 bool is_benchmarks_step(const std::string& ic, double dt) try {

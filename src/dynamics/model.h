@@ -18,7 +18,7 @@ bool is_model(const std::string& ic);
 
 // The models' defaults differ between releases. Whoever asks for an older physics version wants the bits of an older
 // program, and so gets that program's defaults too.
-enum class ModelDefaults : uint8_t { current, of_0_7, of_0_6, before_0_6 };
+enum class ModelDefaults : uint8_t { current, of_0_8, of_0_7, of_0_6, before_0_6 };
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version);
 
 // Whether the model's defaults are those of a real galaxy. Its keys `unit_length` and `unit_mass` then convert them.
@@ -37,6 +37,9 @@ std::string with_newest_version(const std::string& ic, ModelDefaults defaults = 
 // Adds to a new run's text what the model must know of the run's physics: its external potentials, and whether the
 // softenings are the model's own. The text's own keys win, and older versions need neither. Throws InputError.
 std::string with_surroundings(const std::string& ic, const ExternalPotentials& external, bool has_own_softenings);
+
+// The G and the external potentials of a `galaxy` or an `encounter`. Unlike Model::parse, this needs none of its files.
+Physics physics_named_in(const std::string& ic);
 
 // Whether a stored model's text is that of the benchmark, and `dt` its default step, which is too long for science.
 bool is_benchmarks_step(const std::string& ic, double dt);

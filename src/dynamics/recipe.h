@@ -22,8 +22,12 @@ constexpr uint8_t kDiscType = 2;
 constexpr uint8_t kBulgeType = 3;
 constexpr uint8_t kCompanionType = 4;  // For a component that is too fine to share its usual type's softening.
 
-// The mass profiles of an encounter's galaxies whose particles come from elsewhere, by their numbers.
-using ImportedGalaxies = std::map<uint64_t, Profile>;
+// A galaxy of an encounter whose particles come from elsewhere.
+struct ImportedGalaxy {
+  Profile profile;
+  bool has_halo = true;
+};
+using ImportedGalaxies = std::map<uint64_t, ImportedGalaxy>;  // By their numbers.
 
 struct Recipe {
   struct Part {

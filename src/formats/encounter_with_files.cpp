@@ -131,8 +131,8 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
                         file, nucleus_key(number)));
       }
       galaxy.measured = *measured;
-      profiles[number] = measured->profile;
       count(galaxy);
+      profiles[number] = {measured->profile, galaxy.counts[kHaloType] > 0};
       header_.doubt = std::max(header_.doubt, galaxy.particles.doubt);
       if (galaxy.is_renumbered) {
         notes_.push_back(

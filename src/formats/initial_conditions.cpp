@@ -409,10 +409,18 @@ Physics physics_for_default_step(const Model& model, const PhysicsChoices& choic
 InitialConditions open_encounter_with_files(const std::string& ic, const ModelInUnits& model, PhysicsChoices choices) {
   if (!choices.softening || !choices.dt)
     throw InputError("an encounter with a galaxy from a file needs --softening and --dt");
-  choices.G = choices.G.value_or(KeyValues("model", model.text).positive("G", kGadgetG));
+  const Physics of_text = physics_named_in(model.text);
+  choices.G = choices.G.value_or(of_text.G);
+  const bool has_chosen_potentials = choices.external || KeyValues("model", model.text).has("external");
+  choices.external = choices.external.value_or(of_text.external);
   std::vector<std::string> notes = model.notes;
   const auto open_galaxy = [&](const std::string& file) {
     const auto converted = std::make_shared<ConvertedSnapshot>(file, model, choices, notes);
+    const auto& provenance = converted->header().provenance;
+    if (!has_chosen_potentials && provenance && !provenance->physics.external.empty()) {
+      notes.push_back(fmt::format(
+          "{} comes from a run in external potentials, and this encounter has none without --external", file));
+    }
     const bool has_holes = converted->header().counts[kBlackHoleType] > 0;
     InitialConditions galaxy = open_source(converted, file, has_holes ? choices : without_hole_substeps(choices));
     notes.insert(notes.end(), galaxy.notes.begin(), galaxy.notes.end());
@@ -462,12 +470,13 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
     const Physics whole = physics_for_default_step(*model, choices, physics);
     const ModelDefaults defaults = defaults_for(choices.version);
     const auto is_kept = [](double own, double given) { return own == 0 || own == given; };
-    const bool is_since_0_7 = defaults == ModelDefaults::current || defaults == ModelDefaults::of_0_7;
+    const bool is_since_0_8 = defaults == ModelDefaults::current || defaults == ModelDefaults::of_0_8;
+    const bool is_since_0_7 = is_since_0_8 || defaults == ModelDefaults::of_0_7;
     const bool has_other_lengths =
         is_since_0_7 && !std::ranges::equal(model->softening_of_whole(), whole.softening, is_kept);
     double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps, has_other_lengths);
     if (is_since_0_7 && !model->is_benchmark()) dt = std::min(dt, model->external_time_step(whole));
-    if (defaults == ModelDefaults::current && !model->is_benchmark()) dt = model->tried_time_step(whole, dt);
+    if (is_since_0_8 && !model->is_benchmark()) dt = model->tried_time_step(whole, dt);
     physics.dt = std::copysign(dt, physics.dt);
     physics.guards_dt = !model->is_benchmark() && defaults != ModelDefaults::before_0_6;
   }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
+#include "dynamics/external_field.h"
 #include "dynamics/galaxy/galaxy.h"
 #include "dynamics/galaxy/orbit.h"
 
@@ -23,6 +25,8 @@ constexpr double kCloseToAsked = 0.9;  // The user is told if the pericentre fal
 // The user is told if a tide is over this share of a galaxy's own pull, at this many times its scale. That radius holds
 // this share of an exponential disc.
 constexpr double kNoticeableTide = 0.1, kTideRadiusInScales = 3, kDiscMassWithinTideRadius = 0.8;
+
+constexpr double kMassWithinScale = 0.25;  // Hernquist's sphere has this share there, and an exponential disc 26%.
 
 struct State {
   Vector position{};
@@ -53,12 +57,6 @@ uint64_t read_version(KeyValues& given) { return given.whole("version", 1, 1, kM
 DriftCure drift_cure_of(uint64_t version) {
   if (version < kFirstVersionAtRest) return DriftCure::none;
   return version < kFirstVersionAtRestAtAnySize ? DriftCure::unless_large : DriftCure::always;
-}
-
-// The external potentials for which the galaxies are made.
-Physics read_surroundings(KeyValues& given, uint64_t version, double G) {
-  if (version < kFirstVersionAmongOthers) return {.G = G};
-  return {.G = G, .external = external_from_value(given.text("external", "none"))};
 }
 
 double scale_of(const GalaxyShape& shape) { return shape.disc ? shape.disc->scale : shape.smallest_scale(); }
@@ -130,14 +128,6 @@ Orbit read_orbit(KeyValues& given, const Orbit& usual, const DefaultUnits& units
   return orbit;
 }
 
-// Turns the orbit by the angles that are given.
-State orient(KeyValues& given, const Approach& approach) {
-  const portable::Direction argument = read_angle(given, "orbit_argument");
-  const Placement plane{.tilt = read_angle(given, "orbit_inclination"), .node = read_angle(given, "orbit_node")};
-  const auto turned = [&](const Vector& v) { return plane.rotate(Placement{.node = argument}.rotate(v)); };
-  return {turned(approach.position), turned(approach.velocity)};
-}
-
 std::string describe_orbit(uint64_t number, const Orbit& asked, const SolvedOrbit& solved) {
   const Passage& passage = solved.passage;
   const std::string start =
@@ -154,6 +144,95 @@ std::string describe_orbit(uint64_t number, const Orbit& asked, const SolvedOrbi
   }
   return fmt::format("{}; expect a first pericentre of {:.3g} at the time {:.3g}", start, passage.separation,
                      passage.time);
+}
+
+// How a galaxy approaches those before it.
+struct Arrival {
+  MassModel components;
+  double mass = 0;
+  State state;  // If it has no orbit.
+  std::optional<Orbit> orbit;
+  Placement within_plane, plane;
+
+  void read(KeyValues& own, const Orbit& usual, const DefaultUnits& units) {
+    if (has_state(own)) {
+      state = read_state(own, units);
+      return;
+    }
+    orbit = read_orbit(own, usual, units);
+    within_plane = {.node = read_angle(own, "orbit_argument")};
+    plane = {.tilt = read_angle(own, "orbit_inclination"), .node = read_angle(own, "orbit_node")};
+  }
+
+  Vector turned(const Vector& vector) const { return plane.rotate(within_plane.rotate(vector)); }
+  State turned(const Approach& approach) const { return {turned(approach.position), turned(approach.velocity)}; }
+};
+
+// The round mass that has the potentials' mean pull in the plane of the orbit. It ends where the orbit begins or turns
+// back, since some potentials have no speed of escape.
+Profile mass_of_potentials(const Physics& surroundings, const Arrival& arrival) {
+  constexpr int kRadii = 1024, kDirections = 16;
+  const Orbit& orbit = *arrival.orbit;
+  const double inner = orbit.shape.pericentre / 2;
+  const double outer = orbit.shape.eccentricity < 1 ? orbit.shape.apocentre() : orbit.separation;
+  Profile rigid{.rows = {Profile::Row{}}};
+  for (int node = 0; node <= kRadii; ++node) {
+    const double radius = inner * portable::exp(portable::log(outer / inner) * node / kRadii);
+    rigid.mass = 0;
+    for (int turn = 0; turn < kDirections; ++turn) {
+      const portable::Direction direction = portable::direction(static_cast<double>(turn) / kDirections);
+      const Vector place = arrival.turned(Vector{radius * direction.cos, radius * direction.sin, 0});
+      const Vector pull = external_force(surroundings, place).acceleration;
+      for (int axis = 0; axis < 3; ++axis)
+        rigid.mass -= pull[axis] * place[axis] * radius / (surroundings.G * kDirections);
+    }
+    rigid.rows.push_back({.share = rigid.mass, .radius = radius});
+  }
+  for (Profile::Row& row : rigid.rows) row.share /= rigid.mass;
+  return rigid.mass > 0 ? rigid : Profile{};
+}
+
+// Puts each galaxy on its way, with their centre of mass at rest at the origin, and returns a note about each orbit.
+// The orbits take the potentials of `physics` as centred on the earlier galaxies.
+std::vector<std::string> place(std::vector<GalaxyDescription>& galaxies, const std::vector<Arrival>& arrivals,
+                               const Physics& physics, bool has_point_masses) {
+  MassModel earlier_components;
+  std::vector<std::string> notes;
+  double mass_so_far = 0;
+  for (size_t index = 0; index < galaxies.size(); ++index) {
+    const Arrival& arrival = arrivals[index];
+    const double mass = arrival.mass;
+    State start = arrival.state;
+    if (const std::optional<Orbit>& orbit = arrival.orbit; orbit && has_point_masses) {
+      start = arrival.turned(kepler_approach(orbit->shape, orbit->separation, physics.G * (mass_so_far + mass)));
+    } else if (orbit) {
+      const SolvedOrbit solved =
+          solve_orbit(orbit->shape, orbit->separation, physics.G, earlier_components, arrival.components,
+                      physics.external.empty() ? Profile{} : mass_of_potentials(physics, arrival));
+      notes.push_back(describe_orbit(index + 1, *orbit, solved));
+      start = arrival.turned(solved.start);
+    }
+    galaxies[index].placement.centre = galaxies[index].placement.motion = {};
+    if (index > 0) {
+      for (GalaxyDescription& earlier : std::span(galaxies).first(index))
+        shift(earlier.placement, start, -mass / (mass_so_far + mass));
+      shift(galaxies[index].placement, start, mass_so_far / (mass_so_far + mass));
+    }
+    mass_so_far += mass;
+    earlier_components.insert(earlier_components.end(), arrival.components.begin(), arrival.components.end());
+  }
+  return notes;
+}
+
+// Whether the potentials are the first galaxy's halo, from whose centre its companions must not displace it.
+bool belongs_at_centre(const GalaxyDescription& first, const ImportedGalaxies& imported, const Physics& surroundings,
+                       uint64_t version) {
+  const auto file = imported.find(first.number);
+  if (file == imported.end()) return !first.shape.halo || stays_at_centre(first, surroundings);
+  if (version < kFirstVersionWithOrbitsInPotentials) return false;
+  const auto& rows = file->second.profile.rows;
+  const double scale = std::ranges::lower_bound(rows, kMassWithinScale, {}, &Profile::Row::share)->radius;
+  return !file->second.has_halo || is_held_within(surroundings, first.placement, scale);
 }
 
 // Galaxies that have no count of their own share the rest of the model's particles in proportion to their masses.
@@ -185,13 +264,18 @@ void share_particles(std::vector<GalaxyDescription>& galaxies, const KeyValues& 
 
 }  // namespace
 
+Physics read_surroundings(KeyValues& given, double G) {
+  if (read_version(given) < kFirstVersionAmongOthers) return {.G = G};
+  return {.G = G, .external = external_from_value(given.text("external", "none"))};
+}
+
 Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
   const DefaultUnits units = DefaultUnits::read(given);
   GalaxyDescription galaxy = GalaxyDescription::read(given, units);
   galaxy.count = count;
   shift(galaxy.placement, read_state(given, units), 1);
   const uint64_t version = read_version(given);
-  const Physics surroundings = read_surroundings(given, version, G);
+  const Physics surroundings = read_surroundings(given, G);
   std::vector<std::string> notes;
   settle(galaxy, surroundings, notes);
   Recipe recipe = recipe_of_galaxies({galaxy}, given, G);
@@ -210,9 +294,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
   const Orbit usual_orbit = Orbit{{kPericentre * units.length, kEccentricity}}.read(given, units);
 
   std::vector<GalaxyDescription> galaxies;
-  MassModel earlier_components;
-  std::vector<std::string> notes;
-  double mass_so_far = 0;  // Their centre of mass is kept at rest at the origin.
+  std::vector<Arrival> arrivals;
   for (uint64_t number = 1; number <= number_of_galaxies; ++number) {
     KeyValues own = given.take_group(fmt::format("{}.", number), fmt::format("galaxy {}", number));
     const bool is_imported = imported.contains(number);
@@ -220,44 +302,41 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
         is_imported ? GalaxyDescription{.placement = read_orientation(own)} : GalaxyDescription::read(own, units);
     galaxy.number = number;
     if (!is_imported) galaxy.count = own.whole("n", galaxy.shape.is_point_mass() ? 1 : 0, 1, kMaxModelParticles);
-    const MassModel components = is_imported ? MassModel{imported.at(number)} : galaxy.mass_profiles();
-    const double mass = is_imported ? components.front().mass : galaxy.shape.mass();
-    const auto read_start = [&] {
-      if (has_state(own)) return read_state(own, units);
-      const Orbit orbit = read_orbit(own, usual_orbit, units);
-      if (has_point_masses)
-        return orient(own, kepler_approach(orbit.shape, orbit.separation, G * (mass_so_far + mass)));
-      const SolvedOrbit solved = solve_orbit(orbit.shape, orbit.separation, G, earlier_components, components);
-      notes.push_back(describe_orbit(number, orbit, solved));
-      return orient(own, solved.start);
-    };
-    if (number > 1) {
-      const State start = read_start();
-      for (GalaxyDescription& earlier : galaxies) shift(earlier.placement, start, -mass / (mass_so_far + mass));
-      shift(galaxy.placement, start, mass_so_far / (mass_so_far + mass));
-    }
+    Arrival& arrival = arrivals.emplace_back();
+    arrival.components = is_imported ? MassModel{imported.at(number).profile} : galaxy.mass_profiles();
+    arrival.mass = is_imported ? arrival.components.front().mass : galaxy.shape.mass();
+    if (number > 1) arrival.read(own, usual_orbit, units);
     own.mention({"file", "nucleus"});
     if (number > 1) {
       own.mention({"x", "y", "z", "vx", "vy", "vz", "pericentre", "eccentricity", "separation", "orbit_argument",
                    "orbit_inclination", "orbit_node"});
     }
     own.refuse_unknown();
-    mass_so_far += mass;
-    earlier_components.insert(earlier_components.end(), components.begin(), components.end());
     galaxies.push_back(std::move(galaxy));
   }
 
-  const Physics surroundings = read_surroundings(given, version, G);
+  const Physics surroundings = read_surroundings(given, G);
+  std::vector<std::string> notes = place(galaxies, arrivals, {.G = G}, has_point_masses);
   State centre_of_mass = read_state(given, units);
   if (!surroundings.external.empty() && alone == 0) {
-    if (!notes.empty()) notes.emplace_back("those expectations leave out the external potentials");
-    // If the potentials are the first galaxy's halo, its companions must not displace it from their centre.
     const GalaxyDescription& first = galaxies.front();
-    if (!has_state(given) && !imported.contains(1) && (!first.shape.halo || stays_at_centre(first, surroundings))) {
+    const bool is_centred = !has_state(given) && belongs_at_centre(first, imported, surroundings, version);
+    if (is_centred && version >= kFirstVersionWithOrbitsInPotentials) {
+      notes = place(galaxies, arrivals, surroundings, has_point_masses);
+    } else if (!notes.empty()) {
+      notes.emplace_back("those expectations leave out the external potentials");
+    }
+    const State own{first.placement.centre, first.placement.motion};
+    if (is_centred) {
       for (int axis = 0; axis < 3; ++axis) {
-        centre_of_mass.position[axis] = -first.placement.centre[axis];
-        centre_of_mass.velocity[axis] = -first.placement.motion[axis];
+        centre_of_mass.position[axis] = -own.position[axis];
+        centre_of_mass.velocity[axis] = -own.velocity[axis];
       }
+    } else if (!has_state(given)) {
+      notes.push_back(fmt::format(
+          "galaxy 1 starts away from the centre of the external potentials; to put it at rest there, add the keys "
+          "x={:.9g},y={:.9g},z={:.9g},vx={:.9g},vy={:.9g},vz={:.9g}",
+          -own.position[0], -own.position[1], -own.position[2], -own.velocity[0], -own.velocity[1], -own.velocity[2]));
     }
   }
   for (GalaxyDescription& galaxy : galaxies) {

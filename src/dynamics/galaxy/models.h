@@ -12,11 +12,16 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G);
 // either model therefore gets a new value of its key `version`. A text without that key is of version 1, whose orbits
 // are those of point masses. From version 2 on they are solved in the galaxies' mass profiles. From version 3 on, the
 // random velocities of a galaxy's particles give it no momentum. From version 5 on, a galaxy can be in equilibrium with
-// external potentials, and a fine companion has its own softening.
-constexpr int kModelVersion = 5;
+// external potentials, and a fine companion has its own softening. From version 6 on, a first galaxy from a file can
+// rest at their centre too, and the orbits round such a galaxy are solved in them.
+constexpr int kModelVersion = 6;
 constexpr int kFirstVersionAtRest = 3;
 constexpr int kFirstVersionAtRestAtAnySize = 4;
 constexpr int kFirstVersionAmongOthers = 5;
+constexpr int kFirstVersionWithOrbitsInPotentials = 6;
+
+// The external potentials for which the galaxies are made.
+Physics read_surroundings(KeyValues& given, double G);
 
 // The keys of galaxy k start with "k.", as in "2.inclination=60". Each galaxy after the first approaches those before
 // it, on an orbit with the given pericentre and eccentricity or from a given position and velocity.

@@ -60,16 +60,18 @@ Profile combine(const MassModel& components) {
 // The forces that act on the separation of two nuclei.
 class MutualGravity {
  public:
-  MutualGravity(double G, const MassModel& first, const MassModel& second)
-      : G_(G), first_(combine(first)), second_(combine(second)) {}
+  MutualGravity(double G, const MassModel& first, const MassModel& second, Profile rigid)
+      : G_(G), first_(combine(first)), second_(combine(second)), rigid_(std::move(rigid)) {}
 
   double gm_within(double radius) const {
-    return G_ * (enclosed(first_, radius).mass + enclosed(second_, radius).mass);
+    return G_ * (enclosed(first_, radius).mass + enclosed(second_, radius).mass + enclosed(rigid_, radius).mass);
   }
 
   // The rise of the potential between two separations. The outer one may be infinite.
   double rise(double inner, double outer) const {
-    const double edge = std::min(outer, std::max({inner, first_.rows.back().radius, second_.rows.back().radius}));
+    const double rigid_edge = rigid_.rows.empty() ? 0 : rigid_.rows.back().radius;
+    const double edge =
+        std::min(outer, std::max({inner, first_.rows.back().radius, second_.rows.back().radius, rigid_edge}));
     const double log_step = portable::log(edge / inner) / kRadialNodes;
     double sum = gm_within(edge) * (1 / edge - 1 / outer);
     for (size_t node = 0; node < kRadialNodes; ++node) {
@@ -83,7 +85,7 @@ class MutualGravity {
   // proportion to its own mass and the other's density. The dependence on speed and on the Coulomb logarithm is fitted.
   double friction_rate(double radius, double speed) const {
     const Enclosed a = enclosed(first_, radius), b = enclosed(second_, radius);
-    const double circular_squared = G_ * (a.mass + b.mass) / radius;
+    const double circular_squared = gm_within(radius) / radius;
     const auto drag = [&](const Enclosed& body, const Enclosed& medium) {
       const double coulomb_logarithm = portable::log(1 + medium.mass / body.mass);
       const double base = coulomb_logarithm / ((square(speed) + circular_squared) * circular_squared);
@@ -96,6 +98,7 @@ class MutualGravity {
   double G_;
   Profile first_;
   Profile second_;
+  Profile rigid_;
 };
 
 double speed_at_pericentre(const OrbitShape& orbit, const MutualGravity& gravity) {
@@ -145,8 +148,8 @@ Approach kepler_approach(const OrbitShape& orbit, double separation, double gm) 
 }
 
 SolvedOrbit solve_orbit(const OrbitShape& orbit, double separation, double G, const MassModel& first,
-                        const MassModel& second) {
-  const MutualGravity gravity(G, first, second);
+                        const MassModel& second, const Profile& rigid) {
+  const MutualGravity gravity(G, first, second, rigid);
   const double fastest = speed_at_pericentre(orbit, gravity);
   if (separation == orbit.pericentre) return {{{separation, 0, 0}, {0, fastest, 0}}, {0, separation}};
 

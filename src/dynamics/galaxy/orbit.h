@@ -44,8 +44,9 @@ using MassModel = std::vector<Profile>;
 // The orbit of the nuclei of two galaxies that may overlap. Each nucleus is pulled by the mass of the other galaxy that
 // lies within their separation. The radial speed at the start is that of the given orbit in this field. The tangential
 // speed is raised to make up for dynamical friction, but never so far that the galaxies would first move apart. An
-// orbit that starts at its pericentre, as a circle does, is not changed.
+// orbit that starts at its pericentre, as a circle does, is not changed. `rigid` is a further mass round the first
+// nucleus, which causes no friction.
 SolvedOrbit solve_orbit(const OrbitShape& orbit, double separation, double G, const MassModel& first,
-                        const MassModel& second);
+                        const MassModel& second, const Profile& rigid = {});
 
 }  // namespace driftwell::galaxy
