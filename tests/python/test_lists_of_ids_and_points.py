@@ -91,6 +91,19 @@ def test_doubtful_points_are_refused_with_the_cause(ask, contents, cause):
     assert all(cause in message for message in ask("field", contents))
 
 
+@pytest.mark.parametrize("title", ["Particle ID", '"Particle ID"', "'ID, of a star'", "star's id;;", "Particle ID\t"])
+def test_a_title_is_one_cell(ask, step, title):
+    assert ask("sums", f"{title}\r\n{A},,\r\n{B}\r\n{C}\r\n,,\r\n") == [step.sums(ids=IDS).centre_of_mass.tolist()] * 3
+
+
+@pytest.mark.parametrize("query, contents", [
+    ("field", "8,,\n9,,\n10,,"), ("field", "8;;\n9;;\n10;;"), ("field", "8\t\t\n9\t\t\n10\t\t"),
+    ("field", "\t8\n\t9\n\t10"), ("field", '8,"",""\n9,"",""\n10,"",""'), ("field", "1,,2,3"),
+    ("field", "[[1,2,3],[4,,5,6]]"), ("sums", f"{A},\n,{B}")])
+def test_an_empty_cell_shifts_no_value(ask, query, contents):
+    assert all("empty" in message for message in ask(query, contents))
+
+
 def test_the_longest_list_fits_as_numpy_saves_it(pool):
     body = saved(np.savetxt, np.arange(100_000) + A, newline="\r\n")
     assert pool.request("/v1/steps/0/sums", method="POST", body=body).status == 200

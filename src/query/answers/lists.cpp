@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <optional>
+#include <utility>
 
 #include "base/byte_order_mark.h"
 #include "env/http.h"
@@ -71,6 +72,11 @@ std::string_view without_comment(std::string_view line) {
   return line.substr(0, mark);
 }
 
+std::string_view without_blanks(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of(" \t") + 1);
+  return text.substr(std::min(text.find_first_not_of(" \t"), text.size()));
+}
+
 std::string_view unquoted(std::string_view word) {
   const bool is_quoted = word.size() >= 2 && word.front() == word.back() && (word[0] == '"' || word[0] == '\'');
   return is_quoted ? word.substr(1, word.size() - 2) : word;
@@ -85,10 +91,10 @@ class ListReader {
 
   void take_line(std::string_view line) {
     line = without_comment(line);
-    line = line.substr(0, line.find_last_not_of(" \t") + 1);
-    line.remove_prefix(std::min(line.find_first_not_of(" \t"), line.size()));
+    if (rows_ == 0 && length_ == 0 && depth_ == 0 && take_title_with_spaces(line)) return;
+    const std::string_view trimmed = without_blanks(line);
     // Where semicolons or tabs part the columns, 1,5 is one number with a decimal comma.
-    const bool has_other_separator = line.find_first_of(";\t") != std::string_view::npos;
+    const bool has_other_separator = trimmed.find_first_of(";\t") != std::string_view::npos;
     const auto is_digit = [&](size_t at) { return at < line.size() && line[at] >= '0' && line[at] <= '9'; };
     size_t begin = 0;
     for (size_t at = 0; at <= line.size(); ++at) {
@@ -99,7 +105,11 @@ class ListReader {
       if (at > begin) take_word(unquoted(line.substr(begin, at - begin)));
       begin = at + 1;
       if (c == '[' || c == ']') take_bracket(c);
+      if (c == ',' || c == ';') end_cell();
     }
+    // Tabs also indent and align, so they count as empty cells only in a row that is short of values.
+    ends_with_empty_cell_ |=
+        depth_ == 0 && (line.starts_with('\t') || line.ends_with('\t') || (!trimmed.empty() && !has_value_));
     if (depth_ == 0) end_row();
   }
 
@@ -108,8 +118,25 @@ class ListReader {
   }
 
  private:
+  // A lone column's title is one cell, however many words it has. The rows below show whether the column is alone.
+  bool take_title_with_spaces(std::string_view line) {
+    const std::string_view cell = without_blanks(line.substr(0, line.find_last_not_of(" \t,;") + 1));
+    const std::string_view title = unquoted(cell);
+    if (columns_.count > 1 || !columns_.is_title(0, title)) return false;
+    const bool is_one_cell = title.size() < cell.size() ? title.find(cell.front()) == std::string_view::npos
+                                                        : title.find_first_of(",;\t{") == std::string_view::npos;
+    if (!is_one_cell || (title.size() == cell.size() && parse_number<double>(title.substr(title.rfind(' ') + 1))))
+      return false;
+    rows_ = titles_ = first_length_ = 1;
+    return true;
+  }
+
+  void end_cell() { follows_empty_cell_ |= !std::exchange(has_value_, false); }
+
   void take_word(std::string_view word) {
     if (word.empty()) return;
+    if (follows_empty_cell_) throw HttpError(400, "'{:.40}' follows an empty cell; {}", word, columns_.advice);
+    has_value_ = true;
     const bool may_be_title = rows_ == 0 && titles_ == length_ && length_ < columns_.count;
     if (may_be_title && columns_.is_title(length_, word)) {
       ++titles_;
@@ -126,9 +153,13 @@ class ListReader {
     end_row();
     if (bracket == ']' && depth_ == 0) throw HttpError(400, "a ] has no [ before it");
     depth_ += bracket == '[' ? 1 : -1;
+    has_value_ = bracket == ']';
   }
 
   void end_row() {
+    const bool lacks_values = ends_with_empty_cell_ && length_ % columns_.count != 0;
+    has_value_ = follows_empty_cell_ = ends_with_empty_cell_ = false;
+    if (lacks_values) throw HttpError(400, "a cell is empty; {}", columns_.advice);
     if (length_ == 0) return;
     if (rows_++ == 0) first_length_ = length_;
     const bool is_plain = titles_ == 0 && (rows_ == 1 || (first_length_ == 1 && length_ == 1));
@@ -148,6 +179,9 @@ class ListReader {
   size_t titles_ = 0;        // In the first row.
   size_t first_length_ = 0;  // Of that row.
   size_t length_ = 0;        // Of the row in hand.
+  bool has_value_ = false;   // The cell in hand has one.
+  bool follows_empty_cell_ = false;
+  bool ends_with_empty_cell_ = false;
 };
 
 void for_listed_words(std::string_view list, const Columns& columns, const ListReader::Visit& visit) {
