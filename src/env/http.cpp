@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 namespace driftwell {
@@ -91,6 +92,10 @@ HttpResponse error_response(const std::exception& error) {
     return error_response(http->status, error.what());
   if (dynamic_cast<const InputError*>(&error) != nullptr) return error_response(400, error.what());
   log_failure(error.what());
+  // The message would show the owner's folders to the client.
+  if (dynamic_cast<const DiskError*>(&error) != nullptr ||
+      dynamic_cast<const std::filesystem::filesystem_error*>(&error) != nullptr)
+    return error_response(503, "this server's disk is full or failing; ask another server");
   return error_response(500, error.what());
 }
 
