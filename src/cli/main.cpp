@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/flags.h"
 #include "platform/machine.h"
 #include "world/physics.h"
 
@@ -55,7 +56,10 @@ int run_program(int argc, char** argv) {
   add_control_commands(app);
   add_access_commands(app);
   add_watch_command(app);
-  for (CLI::App* command : app.get_subcommands({})) command->group("Commands for operators");
+  for (CLI::App* command : app.get_subcommands({})) {
+    command->group("Commands for operators");
+    refuse_empty_numbers(*command);
+  }
   for (const char* name : {"run", "evolve", "export", "status", "query", "submit", "runs", "delete", "record", "verify",
                            "pause", "resume", "stop"})
     app.get_subcommand(name)->group("Commands for researchers");

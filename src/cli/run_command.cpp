@@ -18,6 +18,7 @@
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
+#include "cli/run_end.h"
 #include "cli/run_options.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/run_list.h"
@@ -258,7 +259,7 @@ Started resume(const RunFolder& folder, const LocalPool& pool, Options& options)
     started.is_brought_back = bring_back_if_replaced(folder, record, options.resumed_run);
     const Followed followed = choose_run(RunList(run_list_json(record.config, record.histories)), options);
     started.run = followed.run;
-    if (options.run.until) options.run.steps = options.run.step_until(*find_run(record.config, started.run));
+    if (options.run.until) options.run.steps = step_at_time(*find_run(record.config, started.run), *options.run.until);
     prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size(),
                       followed.is_left_as_it_is);
     return started.run;
@@ -359,7 +360,7 @@ void run(Options options) {
   if (is_new) ic = options.physics.resolve();
   if (ic) check_memory(ic->count, shape.servers);
   if (ic && options.run.until) {
-    options.run.steps = options.run.step_until(describe_run(*ic, {}));
+    options.run.steps = step_at_time(describe_run(*ic, {}), *options.run.until);
     options.run.apply(settings);
   }
 

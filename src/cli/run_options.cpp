@@ -1,11 +1,11 @@
 #include "cli/run_options.h"
 
-#include <cmath>
 #include <map>
 
 #include "balance/balancer.h"
 #include "base/errors.h"
 #include "cli/flags.h"
+#include "cli/run_end.h"
 #include "cluster/catalog/runs.h"
 #include "query/records.h"
 #include "store/wire.h"
@@ -62,8 +62,7 @@ void RunOptions::add_to(CLI::App& command) {
 }
 
 void RunOptions::apply(pb::Run& run) const {
-  run.clear_last_step();
-  if (steps) run.set_last_step(*steps);
+  set_end(run, steps, until);
   if (name) run.set_name(*name);
   if (copies) run.set_copies(*copies);
   if (keep_every) run.set_keep_every(*keep_every);
@@ -71,16 +70,6 @@ void RunOptions::apply(pb::Run& run) const {
   if (snapshot_every) (*run.mutable_labels())[kSnapshotEveryLabel] = std::to_string(*snapshot_every);
   if (audit_share) run.set_audit_share(within(*audit_share, 0, 1, "--audit-share"));
   if (balance) run.set_balance_mode(static_cast<uint32_t>(kBalanceModes.at(*balance)));
-}
-
-// A time that a step misses only by rounding counts as met.
-uint64_t RunOptions::step_until(const pb::Run& run) const {
-  constexpr double kRounding = 1e-6, kMostSteps = 1e15;
-  const double start = time_of(run, {run.first_step()}), step = from_wire(run.physics()).time_since_start(1);
-  const double count = (*until - start) / step;
-  if (!(count > -kRounding && count < kMostSteps))
-    throw InputError("--until {} is never reached from the time {:g} in steps of {:g}", *until, start, step);
-  return run.first_step() + static_cast<uint64_t>(std::max(std::ceil(count - kRounding), 0.0));
 }
 
 pb::Run RunOptions::new_run() const {

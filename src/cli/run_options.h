@@ -25,9 +25,6 @@ struct RunOptions {
 
   // Changes only what was given, but for the last step, which is always set or cleared. Throws InputError.
   void apply(pb::Run& run) const;
-  // The run's first step that is not before `until`, which must be set. `apply` leaves that to the caller, since a new
-  // run's physics comes later. Throws InputError.
-  uint64_t step_until(const pb::Run& run) const;
   // The defaults, and then `apply`.
   pb::Run new_run() const;
 };

@@ -1,5 +1,6 @@
 #include "cli/server_options.h"
 
+#include "base/utf8.h"
 #include "cli/flags.h"
 #include "platform/machine.h"
 #include "platform/trust/credentials.h"
@@ -94,6 +95,7 @@ void ServerOptions::add_limits(CLI::App& command) {
       ->type_name("SIZE");
   command.add_option("--bandwidth", given_.bytes_per_second, "Send other servers no more a second, such as 50MB")
       ->transform(size_in_bytes())
+      ->transform(bytes_and_not_bits())
       ->type_name("SIZE");
   command.add_option("--query-share", given_.query_share,
                      "The share of its threads that queries may take (default 0.1)");
@@ -137,6 +139,14 @@ ServerConfig ServerOptions::resolve() const {
     check_default_name(config);
   }
   check_name(config.name);
+  if (config.memory_bytes > 0 && config.memory_bytes < kBytesOfProcess) {
+    throw InputError("--memory is {} bytes, and a server needs {} MB before it has any particles", config.memory_bytes,
+                     kBytesOfProcess / 1'000'000);
+  }
+  for (const auto& [flag, text] :
+       {std::pair{"--machine", config.machine}, {"--url", config.url}, {"--address", address_}}) {
+    if (!is_utf8(text)) throw InputError("{} is not in UTF-8", flag);
+  }
   if (config.query_share && !(*config.query_share >= kMinQueryShare && *config.query_share <= 1)) {
     throw InputError("--query-share must be from {} to 1, not {}", kMinQueryShare, *config.query_share);
   }

@@ -13,6 +13,7 @@
 #include "cli/flags.h"
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
+#include "cli/run_end.h"
 #include "cli/run_options.h"
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
@@ -76,6 +77,8 @@ void apply_settings(const std::string& file, CLI::App& command) try {
     }
     if (entry.second.is_array() && option->get_items_expected_max() > 1) {  // A flag that may be repeated.
       for (const toml::node& item : *entry.second.as_array()) option->add_result(as_argument(item));
+      if (option->count() == 0 && flag == "--external") option->add_result("none");  // Its default may have some.
+      if (option->count() == 0) continue;
     } else {
       option->add_result(as_argument(entry.second));
     }
@@ -88,7 +91,7 @@ void apply_settings(const std::string& file, CLI::App& command) try {
 }
 
 pb::Run with_end(pb::Run run, const Options& options) {
-  if (options.run.until) run.set_last_step(options.run.step_until(run));
+  if (options.run.until) run.set_last_step(step_at_time(run, *options.run.until));
   return run;
 }
 
@@ -98,8 +101,7 @@ struct AddedRun {
 };
 
 // Puts the particles on the servers, unless they come from a model.
-pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run& settings, const Options& options) {
-  pb::Run run = with_end(describe_run(ic, settings), options);
+pb::Run start_from(RemotePool& pool, const InitialConditions& ic, pb::Run run, const Options& options) {
   pool.choose_id(run);
   print_notes(ic);
   if (ic.model) return run;
@@ -119,8 +121,9 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   settings.clear_suite();
   settings.clear_submitter();
   settings.set_replaces(makes_room);
-  // The last step is inherited too, unless the branch would have nothing to compute.
-  if (!options.run.steps && parent->last_step() > step.value) settings.set_last_step(parent->last_step());
+  const auto with_its_end = [&](const pb::Run& run) {
+    return options.run.steps || options.run.until ? with_end(run, options) : with_end_of(*parent, run);
+  };
   if (const pb::Standing standing = standing_of(config, *parent, step); !is_sound(standing)) {
     spdlog::warn("the branch inherits this: {}", standing.why());
   }
@@ -129,7 +132,7 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   physics.choices = with_physics_of(*parent, source, physics.choices);
   if (auto run = branch_in_place(source, physics.choices, settings)) {
     pool.choose_id(*run);
-    return with_end(*run, options);
+    return with_its_end(*run);
   }
 
   spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
@@ -138,7 +141,8 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   const pb::Commit commit =
       export_live({.out = physics.ic, .run = run_id_text(parent_id), .step = step.value}, pool.client());
   *settings.mutable_parent_tally() = commit.tally();
-  return start_from(pool, physics.resolve(), settings, options);
+  const InitialConditions ic = physics.resolve();
+  return start_from(pool, ic, with_its_end(describe_run(ic, settings)), options);
 }
 
 // A leader fills in the first step of a branch that is copied in place, so the submission says what that must be.
@@ -214,7 +218,7 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
     settings.set_suite(options.suite);
     settings.set_replaces(makes_room);
     const InitialConditions ic = options.physics.resolve();
-    run = start_from(pool, ic, settings, options);
+    run = start_from(pool, ic, with_end(describe_run(ic, settings), options), options);
     notes = ic.notes;
   }
   if (run.parent() != 0 && !run.has_initial())

@@ -1,5 +1,6 @@
 #include "cluster/self_description.h"
 
+#include "base/utf8.h"
 #include "cluster/catalog/enrolments.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/history_tails.h"
@@ -21,7 +22,7 @@ pb::NodeStatus SelfDescription::node_status(bool with_log) const {
   *status.mutable_disk() = store_worker.disk_report();
   status.set_informed(metadata.informed());
   status.set_caught_up(log_is_current);
-  status.set_unfit(disk.why_unfit());
+  status.set_unfit(as_utf8(disk.why_unfit()));
   status.set_asked_to_leave(membership.has_asked_to_leave());
   status.set_declines_to_leave(membership.has_declined_to_leave());
   for (const ServerId peer : link_watch.stalled_links()) status.add_stalled_links(peer);

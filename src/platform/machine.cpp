@@ -112,7 +112,6 @@ void ask_for_short_time_slices() {
 }
 
 uint64_t memory_for_particles(uint64_t memory_bytes) {
-  constexpr uint64_t kBytesOfProcess = 64'000'000;  // Servers with few particles peaked at 40 to 60 MB.
   constexpr uint64_t kShareOfClients = 4;
   const uint64_t left = memory_bytes - std::min(memory_bytes, kBytesOfProcess);
   return std::max<uint64_t>(1, left - left / kShareOfClients);  // To the leader, 0 means that it is not known.

@@ -20,6 +20,7 @@ uint64_t available_memory_bytes();
 uint64_t memory_bytes_for_this_process();
 // How many threads for HTTP requests that figure leaves room for. It is SIZE_MAX without such a limit.
 size_t max_threads_for_requests();
+constexpr uint64_t kBytesOfProcess = 64'000'000;  // Servers with few particles peaked at 40 to 60 MB.
 // What a server that may use this much memory offers to runs. The rest is for the process itself and for its clients.
 uint64_t memory_for_particles(uint64_t memory_bytes);
 
