@@ -6,6 +6,8 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [A run on full disks can wait for room for ever (open)](run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](departures-wait-for-the-inventory.md)
 - [Three promises have exceptions that they do not state (open)](three-promises-have-exceptions.md)
+- [Some faulty inputs equal valid ones, and are accepted (open)](inputs-with-two-meanings.md)
+- [Several small companions share the least of their softenings (open)](small-companions-share-a-softening.md)
 - [The digest is not cryptographic (open)](digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](far-commit-hides-kept-steps.md)
