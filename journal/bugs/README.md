@@ -242,6 +242,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replacing and recovering runs
 
+- [A branch with another time step ended at another time than its parent](closed/branch-missed-its-parents-end.md)
 - [A branch got its grandparent's physics](closed/branch-got-its-grandparents-physics.md)
 - [While `delete` waited for a replacement's snapshots, the old run was replaced](closed/delete-let-the-old-run-be-replaced.md)
 - [Deleting a side run could end the epoch of all runs](closed/deleted-side-run-ended-the-epoch.md)
@@ -402,6 +403,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [The reader of lists knew words, and no cells](closed/lists-had-no-cells.md)
 - [A stripped group left the list, and its nucleus had its mass](closed/merged-groups-come-back.md)
 - [Some queries timed out under the full load](closed/some-queries-time-out.md)
 - [The columns of a list were mixed, and exact IDs in floating point were refused](closed/columns-of-a-list-were-mixed.md)
@@ -504,6 +506,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [A full or failing disk answered with a 500](closed/failing-disk-answered-500.md)
 - [Under `ulimit -v`, one token could keep other researchers out](closed/one-token-takes-all-threads.md)
 - [A large `ulimit -s` stopped a server](closed/large-stacks-stopped-a-server.md)
 - [Three small answers differed from the promises](closed/refusals-that-differed-from-the-promises.md)
@@ -605,6 +608,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Input and output files
 
+- [An encounter moved a galaxy from a file out of its halo, and solved orbits without that halo](closed/encounters-ignored-their-external-halo.md)
+- [An encounter with a galaxy from a file dropped its external potentials](closed/file-galaxy-dropped-the-potentials.md)
 - [The check of IDs held up a file's first step for minutes](closed/check-of-ids-held-up-a-file.md)
 - [A control run had another time step than its encounter](closed/control-run-had-another-step.md)
 - [A cosmological snapshot was evolved as an isolated system](closed/cosmological-input.md)
@@ -692,6 +697,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [The work after release 0.8 changed physics version 12 and wire version 14 in place](closed/physics-version-12-changed-in-place.md)
 - [Early in an upgrade from 0.6, `leave` was refused for an upgraded server with a deleted run's snapshot](closed/leave-was-refused-early-in-an-upgrade.md)
 - [One command of a newer program left a pool dead after its upgrade](closed/new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](closed/no-test-of-an-upgrade.md)
@@ -708,6 +714,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Other bugs
 
+- [The shorter manual dropped promises](closed/manual-dropped-promises.md)
+- [Sizes, durations and empty values were misread or refused](closed/numbers-of-flags-were-misread.md)
 - [The referee checked only the newest of the steps that were shown together](closed/adopted-steps-not-checked.md)
 - [A faulty server's steps in a branch were not put in doubt](closed/branch-not-in-doubt.md)
 - [The `centre` of `bound` lay in empty space](closed/centre-between-two-nuclei.md)
