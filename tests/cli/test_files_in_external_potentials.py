@@ -58,8 +58,8 @@ def test_an_orbit_round_a_central_galaxy_has_its_pericentre_in_the_potentials(po
     x, v = galaxy(evolve(model, 0, *STEP, "--external", potential), 2)
 
     def speed_squared(r):
-        rigid = 43007.1 * 55 * (np.log1p(r / 16) - r / (r + 16)) / r if potential == HALO else 200**2 * r * r / (r * r + 9)
-        return rigid + 43007.1 * 2 * r / (r + 1)**2
+        of_halo = 43007.1 * 55 * (np.log1p(r / 16) - r / (r + 16)) / r
+        return (of_halo if potential == HALO else 200**2 * r * r / (r * r + 9)) + 43007.1 * 2 * r / (r + 1)**2
 
     while x @ v < 0 or np.linalg.norm(x) > 60:
         v = v - speed_squared(np.linalg.norm(x)) * x / (x @ x) * 2e-5
@@ -70,4 +70,5 @@ def test_an_orbit_round_a_central_galaxy_has_its_pericentre_in_the_potentials(po
 
 def test_physics_version_12_has_the_particles_of_release_0_8(evolve):
     model = "encounter:1.n=500,1.halo_mass=0,2.n=100,2.mass_factor=0.02,2.pericentre=20,2.orbit_node=30"
-    assert evolve(model, 1, "--external", HALO, "--physics-version", 12).digests[1] == "0c2eeb1058ce560bbe89a2910ee72529"
+    result = evolve(model, 1, "--external", HALO, "--physics-version", 12)
+    assert result.digests[1] == "0c2eeb1058ce560bbe89a2910ee72529"
