@@ -66,7 +66,7 @@ void ConnectionPool::make_room_for_caller() {
 
 std::shared_ptr<Link> ConnectionPool::make_link(Link::Socket socket) {
   return std::make_shared<Link>(static_cast<Link::Owner&>(*this), clock_, std::move(socket),
-                                config_.tls ? credentials_.link_context() : nullptr);
+                                config_.tls ? credentials_.link_context() : nullptr, config_.gauge);
 }
 
 Link& ConnectionPool::add_link(Link::Socket socket) {

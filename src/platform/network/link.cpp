@@ -28,11 +28,12 @@ size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMaxUns
 
 }  // namespace
 
-Link::Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls)
+Link::Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls, DeliveryGauge gauge)
     : owner_(&owner),
       clock_(clock),
       socket_(std::move(socket)),
       tls_(std::move(tls)),
+      gauge_(std::move(gauge)),
       last_read_(clock.now()),
       last_write_(last_read_) {}
 

@@ -41,7 +41,7 @@ class Link final : public Carrier, public std::enable_shared_from_this<Link> {
   };
 
   // Without `tls`, the bytes travel as they are.
-  Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls);
+  Link(Owner& owner, const Clock& clock, Socket socket, std::shared_ptr<SSL_CTX> tls, DeliveryGauge gauge);
   ~Link() override;
   void hand_to(Owner& owner) { owner_ = &owner; }
 
@@ -61,7 +61,7 @@ class Link final : public Carrier, public std::enable_shared_from_this<Link> {
 
   bool writable() const override { return !writing_ && !closed_; }
   uint64_t written() const override { return written_; }
-  TcpDelivery measure() const override { return measure_delivery(descriptor()); }
+  TcpDelivery measure() const override { return gauge_(descriptor()); }
   TcpPath path() const;
   void greet(const pb::Greeting& greeting);
   size_t write(Frame frame) override;
@@ -108,6 +108,7 @@ class Link final : public Carrier, public std::enable_shared_from_this<Link> {
   const Clock& clock_;
   Socket socket_;
   std::shared_ptr<SSL_CTX> tls_;
+  DeliveryGauge gauge_;
   std::optional<TlsSession> session_;
   std::optional<pb::Greeting> opening_;  // A caller's, until the handshake lets it be sent.
   Bytes their_greeting_;                 // As far as it has come.

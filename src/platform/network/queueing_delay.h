@@ -2,6 +2,7 @@
 // CPU at either end plays no part.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -28,6 +29,7 @@ struct TcpDelivery {
   Duration expected_stall() const;
 };
 TcpDelivery measure_delivery(int socket);
+using DeliveryGauge = std::function<TcpDelivery(int socket)>;
 
 struct LinkQueue {
   std::string_view lab;  // At the far end.

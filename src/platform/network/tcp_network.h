@@ -8,6 +8,7 @@
 #include "env/network.h"
 #include "env/runtime.h"
 #include "platform/address.h"
+#include "platform/network/queueing_delay.h"
 #include "platform/network/stripe_budget.h"
 #include "platform/trust/credentials.h"
 
@@ -25,6 +26,7 @@ struct NetworkConfig {
   size_t max_unfinished_bytes = SIZE_MAX;  // Of the packets that one lab has begun to send, over all of its links.
   size_t max_stripes = stripes::kMaxOfAServer;
   StripeRule stripe_rule = stripes_needed;
+  DeliveryGauge gauge = measure_delivery;
 
   // Why this peer is not welcome, or nothing. Asked on the network's thread, of open links too. May be unset.
   std::function<std::string(const Identity&)> judge;
