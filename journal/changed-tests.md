@@ -725,3 +725,14 @@ The network's thread wrote that line at 39.859 s, and the server said that it li
 The test now also waits for that second line. It still asks once, and still demands a 503.
 
 **Justified, and as strict,** by the verdict of a model that did not write it and ran nothing. The server logs that line only after it has opened its HTTP port, so the old wait was a race in the test. The assertion is the same, and a21affa3 is a commit of its own.
+
+## Tests of the network no longer depend on the kernel's timing
+
+[The bug's entry](bugs/closed/network-tests-failed-by-chance.md) has the causes. No limit or number of ticks has changed.
+
+- `AnUrgentPacketOvertakesALargeOne` waits for the same count of bytes that it read once.
+- The tests in `bundle_test.cpp` and `connection_pool_test.cpp` get supplied round trips, windows and retransmissions, and their virtual clock waits for the kernel. The acknowledged bytes are still the kernel's.
+- `AreNotOpenedOnAShortPath` passed for any round trip where BBR is the default. It now uses the rule for ordinary TCP, and the new `AreOpenedOnALongPath` shows that the round trip decides.
+- Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
+
+Review: pending.

@@ -8,6 +8,7 @@ import time
 
 import driftwell
 from driftwell import servers, step
+from support.addresses import reserve_port
 from support.stand_in import json_answer, stand_in
 
 
@@ -63,8 +64,7 @@ def test_a_download_turns_to_a_copy_at_once(tmp_path):
         return json_answer({"servers": [], "incomplete_files": [], "files": [{"name": name, "url": f"{url}//v1/file"}]})
 
     name = "snapshot_000005.0.hdf5"
-    with stand_in(respond) as dead:
-        pass
+    dead = f"http://127.0.0.1:{reserve_port()}"
     with stand_in(respond) as url:
         run, began = driftwell.connect(url, "token", patience_s=30, progress=False), time.monotonic()
         assert run.download([{"name": name, "url": f"{dead}/v1/old"}], tmp_path) == [tmp_path / name]

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "platform/network/connection_pool.h"
+#include "platform/network/test_loopback.h"
 #include "platform/network/wire_version.h"
 #include "platform/test_bed.h"
 
@@ -14,13 +15,6 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr size_t kStripes = 4;
-
-struct ManualClock final : Clock {
-  Instant now() const override { return time; }
-  void after(Duration, Task) override {}
-
-  Instant time = 1h;
-};
 
 tcp::endpoint on_loopback(uint16_t port) { return {asio::ip::address_v4::loopback(), port}; }
 
@@ -35,6 +29,7 @@ class Relay {
 
   uint16_t port() const { return acceptor_.local_endpoint().port(); }
   size_t calls() const { return passages_.size(); }
+  uint16_t port_of_first_stripes_caller() const { return passages_.at(1).ends[0].remote_endpoint().port(); }
   void harm_stripes(Harm harm, size_t every) {
     for (size_t i = 1; i < passages_.size(); i += every) passages_[i].harm = harm;
   }
@@ -89,6 +84,7 @@ struct Server {
       : credentials(std::move(own)),
         config{.listen = {"127.0.0.1", 0},
                .stripe_rule = [](const TcpPath&, size_t burst_bytes) { return burst_bytes > 0 ? kStripes : 0; },
+               .gauge = [this](int socket) { return measure(socket); },
                .judge = [this](const Identity&) { return refuses_all ? "revoked" : ""; }},
         pool(clock, *credentials, config, context,
              {.packet = [this](ServerId, Lane, const Packet& packet) { received.push_back(checksum(*packet.body)); },
@@ -103,6 +99,16 @@ struct Server {
     pool.flush();
   }
 
+  TcpDelivery measure(int socket) const {
+    tcp::endpoint local;
+    socklen_t size = local.capacity();
+    ::getsockname(socket, local.data(), &size);
+    TcpDelivery delivery = measure_steady_path(socket);
+    delivery.retransmissions = local.port() == lossy_port ? 1 : 0;
+    if (round_trip) delivery.shortest_round_trip = delivery.present_round_trip = *round_trip;
+    return delivery;
+  }
+
   const std::unique_ptr<Credentials> credentials;
   NetworkConfig config;
   ConnectionPool::Counters counters;
@@ -110,6 +116,8 @@ struct Server {
   std::vector<uint64_t> sent;
   std::vector<uint64_t> received;
   bool refuses_all = false;
+  std::optional<uint16_t> lossy_port;  // Its connection has sent a packet again.
+  std::optional<Duration> round_trip;
 };
 
 class Stripes : public testing::Test {
@@ -124,6 +132,7 @@ class Stripes : public testing::Test {
       relay_.pass_bytes();
       context_->run_for(500us);
       context_->poll();
+      await_kernel();
     }
   }
 
@@ -186,10 +195,32 @@ TEST_F(Stripes, AreDialledForAPeerThatCannotCallAndEndWhenItsBurstsDo) {
   expect_that_all_comes();
 }
 
+TEST_F(Stripes, OneThatHasLostAPacketIsReplaced) {
+  exchange(4s);
+  ASSERT_EQ(relay_.calls(), 1 + kStripes);
+  a_.lossy_port = relay_.port_of_first_stripes_caller();
+  exchange(5s);
+  expect_that_all_comes();
+  EXPECT_EQ(relay_.calls(), 2 + kStripes);
+  EXPECT_EQ(a_.counters.open_stripes, kStripes);
+}
+
+// The product's rule, for ordinary packets. It opens no stripe at all where the machine's TCP is BBR.
+size_t stripes_needed_without_bbr(const TcpPath& path, size_t burst_bytes) {
+  return stripes_needed({.round_trip = path.round_trip, .segment_bytes = 1448}, burst_bytes);
+}
+
 TEST_F(Stripes, AreNotOpenedOnAShortPath) {
-  a_.config.stripe_rule = b_.config.stripe_rule = stripes_needed;
+  a_.config.stripe_rule = b_.config.stripe_rule = stripes_needed_without_bbr;
   exchange(4s);
   EXPECT_EQ(relay_.calls(), 1U);
+}
+
+TEST_F(Stripes, AreOpenedOnALongPath) {
+  a_.config.stripe_rule = b_.config.stripe_rule = stripes_needed_without_bbr;
+  a_.round_trip = b_.round_trip = 30ms;
+  exchange(4s);
+  EXPECT_GT(a_.counters.open_stripes, 0U);
 }
 
 TEST_F(Stripes, KeepToTheSmallerBudget) {
@@ -221,7 +252,8 @@ TEST_F(Stripes, EndOnceThePeerIsUnwelcome) {
 // Makes one call by hand.
 struct Caller final : Link::Owner {
   Caller(const Clock& clock, asio::io_context& context, const Credentials& credentials, const std::string& name)
-      : link(std::make_shared<Link>(*this, clock, Link::Socket(context), credentials.link_context())) {
+      : link(std::make_shared<Link>(*this, clock, Link::Socket(context), credentials.link_context(),
+                                    measure_steady_path)) {
     greeting.set_name(name);
     greeting.set_pool(credentials.pool());
     greeting.set_wire_version(kWireVersion);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/network/test_loopback.h"
 #include "platform/test_bed.h"
 
 namespace driftwell {
@@ -9,17 +10,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct ManualClock final : Clock {
-  Instant now() const override { return time; }
-  void after(Duration, Task) override {}
-
-  Instant time = 1h;
-};
-
 struct Endpoint {
   Endpoint(const Clock& clock, std::unique_ptr<Credentials> own,
            const std::shared_ptr<boost::asio::io_context>& context,
-           NetworkConfig settings = {.listen = {"127.0.0.1", 0}})
+           NetworkConfig settings = {.listen = {"127.0.0.1", 0}, .gauge = measure_steady_path})
       : credentials(std::move(own)),
         config(std::move(settings)),
         pool(clock, *credentials, config, context,
@@ -51,6 +45,8 @@ TEST(ConnectionPool, ALinkThatThePeerClosesAsIdleIsNotDialledAgain) {
     for (Endpoint* endpoint : {&b, &a}) {
       endpoint->pool.tick();
       context->run_for(5ms);
+      await_kernel();
+      context->poll();
     }
   }
   EXPECT_EQ(a.counters.open_links, 0U);
@@ -70,9 +66,14 @@ class LinkedPools : public testing::Test {
     a_.pool.enqueue(server_id("b"), lane, {"head", share(Bytes(bytes, 0))});
     a_.pool.flush();
   }
+  static void serve(boost::asio::io_context& context) {
+    context.run_for(1ms);
+    context.poll();  // On crowded cores, that millisecond can be over before anything was done.
+    await_kernel();
+  }
   void exchange() {
-    first_context_->run_for(1ms);
-    if (!hangs_) second_context_->run_for(1ms);
+    serve(*first_context_);
+    if (!hangs_) serve(*second_context_);
   }
   void run(Duration span, std::optional<Lane> sends_on = {}) {
     for (const Instant end = clock_.time + span; clock_.time < end; exchange()) {
@@ -122,8 +123,8 @@ TEST(ConnectionPool, AProcessWhoseAddressLeadsToItsNamesakeYieldsEvenIfItHasJoin
   const TestBed bed;
   const ManualClock clock;
   const auto context = std::make_shared<boost::asio::io_context>();
-  const int pid = ::getpid();  // No other test has this address.
-  const Address address{fmt::format("127.{}.{}.{}", 1 + (pid >> 16), (pid >> 8) % 256, pid % 256), 17399};
+  const HeldPort port;
+  const Address address{"127.0.0.1", port.number()};
   Endpoint first(clock, bed.enrol("c"), context,
                  {.listen = address, .advertised = address.text(), .last_epoch = [] { return 6; }});
   Endpoint second(clock,

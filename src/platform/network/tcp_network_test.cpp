@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "platform/network/test_loopback.h"
 #include "platform/test_bed.h"
 
 namespace driftwell {
@@ -104,12 +105,14 @@ TEST_P(NetworkTest, AnUrgentPacketOvertakesALargeOne) {
   ASSERT_TRUE(run_until(loop_, [&] { return b.received.size() == 2; }));
   EXPECT_EQ(b.received[0].packet.head, "urgent");
   EXPECT_TRUE(*b.received[1].packet.body == *large);
-  EXPECT_GT(a.network->bytes_sent(), large->size());
+  // The sender's thread counts its bytes only after it has written them.
+  EXPECT_TRUE(run_until(loop_, [&] { return a.network->bytes_sent() > large->size(); }));
 }
 
 TEST_P(NetworkTest, ReportsAPeerThatIsGoneAndReachesItsSuccessor) {
+  const HeldPort port;
   Station a = start("a");
-  Station b = start("b");
+  Station b = start("b", {.listen = {.port = port.number()}});
   a.call(b, Lane::control, {"first"});
   ASSERT_TRUE(run_until(loop_, [&] { return !b.received.empty(); }));
   b.network.reset();
