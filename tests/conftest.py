@@ -8,12 +8,14 @@ from pathlib import Path
 import pytest
 
 from support import cores, program, scheduling
+from support.failure_record import FailureRecord
 from support.pool import Pool
 
 
 def pytest_addoption(parser):
     parser.addoption("--short", action="store_true", help="leave out the tests that tests/durations.txt lists")
     parser.addoption("--record-durations", type=Path, metavar="FILE", help="update the times of the long tests in FILE")
+    parser.addoption("--record-failures", type=Path, metavar="FILE", help="add each failure to FILE as it happens")
     parser.addoption("--cores", metavar="'0 1 ...'", help="confine each worker of xdist to a few of these cores")
     parser.addoption("--share-all", action="store_true", help="let each worker use all of those cores")
 
@@ -24,6 +26,8 @@ def pytest_configure(config):
         cores.confine_worker(worker, list(map(int, numbers.split())), config.getoption("--share-all"))
     if (path := config.getoption("--record-durations")) and not hasattr(config, "workerinput"):
         config.pluginmanager.register(scheduling.DurationRecorder(path))
+    if (path := config.getoption("--record-failures")) and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(FailureRecord(path))
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -1,13 +1,14 @@
 #!/bin/bash
 # Usage: test.sh BUILD_FOLDER JOBS STAGE...
 # Runs those stages, which are the stage_ functions below, all of them even if one fails, and ends with a summary.
-# Stages that are joined by a plus sign run side by side.
+# Stages that are joined by a plus sign run side by side. Each one's log grows in BUILD_FOLDER/test-results.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
 
 build=$1
 jobs=$2
+results=$build/test-results
 shift 2
 
 sources() {
@@ -103,7 +104,7 @@ stage_pool() {
 }
 
 run_pytest() {
-  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest "$@"
+  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --record-failures="$results/$stage.failures" "$@"
 }
 
 # The tests that are marked `roomy` or `heavy` get cores that the others keep off, if the machine has enough to divide.
@@ -134,12 +135,21 @@ stage_system_short() {
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
+rm -rf "$results"
+mkdir -p "$results"
+touch "$results/summary"
+
 run_stage() {
-  local started=$SECONDS verdict=passed
-  echo "== $1"
-  "stage_$1" || verdict=FAILED
-  printf '%-12s %s in %d s\n' "$1" $verdict $((SECONDS - started)) >>"$scratch/summary"
+  local stage=$1 started=$SECONDS verdict=passed
+  echo "== $stage"
+  "stage_$stage" || verdict=FAILED
+  printf '%-12s %s in %d s\n' "$stage" $verdict $((SECONDS - started)) >>"$results/summary"
   [ $verdict = passed ]
+}
+
+# A test program that fails would bury its message under the names of the cases that passed.
+without_passed_cases() {
+  sed -E '/^\[( RUN +| +OK |-+)\]/d' "$@" | cat --squeeze-blank
 }
 
 failed=0
@@ -147,20 +157,21 @@ for group in "$@"; do
   IFS=+ read -ra stages <<<"$group"
   declare -A others=()
   for stage in "${stages[@]:1}"; do
-    run_stage "$stage" >"$scratch/$stage" 2>&1 &
+    run_stage "$stage" >"$results/$stage.log" 2>&1 &
     others[$stage]=$!
   done
-  run_stage "${stages[0]}" || failed=1
+  run_stage "${stages[0]}" 2>&1 | tee "$results/${stages[0]}.log" || failed=1
   for stage in "${stages[@]:1}"; do
     wait "${others[$stage]}" || failed=1
-    cat "$scratch/$stage"
+    without_passed_cases "$results/$stage.log"
   done
 done
 printf '\n== summary\n'
-cat "$scratch/summary"
+cat "$results/summary"
 if [[ "+$*+" == *[+\ ]system[+\ ]* ]] && [ "$(id -u)" != 0 ]; then
   echo "Without root, the tests that need it were skipped: those with power cuts, partitions or file systems of their own,"
   echo "among them all fault campaigns. They are in these files, and 'sudo make test' runs them:"
   grep -rl --include 'test_*.py' -e 'geteuid() != 0' -e UNSHARE tests | sort | sed 's/^/  /'
 fi
+[ $failed = 0 ] || { printf '\n== failures\n'; tools/failures.py "$results"; }
 exit $failed
