@@ -5,11 +5,11 @@ We measured each option on the seeded galaxies of `tests/support/lone_galaxies.p
 
 | Option | Result |
 |---|---|
-| Also unbind in the frame of the peak of density, and keep the heavier result | Not enough, so not built alone. In 18 of those 48 steps the disc binds nothing at rest, while a patch binds a sixth of it. One disc bound 4.43 both at rest and at 155 km/s |
+| Also unbind in the frame of the peak of density, and keep the heavier result | Not enough, so not built alone. In 21 of those 48 steps the disc binds nothing at rest, while a patch binds about a fifth of it. One disc bound 4.43 both at rest and at 155 km/s |
 | Keep the heaviest of all frames, and drop a result if its well holds as much at other places on its orbit | 2 of the 48 steps were still off. But one stripped satellite became 17% too heavy, and another passed for a patch and became 9% too light |
-| Keep the old frame, drop only what the controls match, and let the peak's frame only begin a second search | The satellites were right again. But the frame runs to the densest arm of an evolved disc, where the controls hold under half as much, so six more of 189 steps had a patch |
+| Keep the old frame, drop only what the controls match, and let the peak's frame only begin a second search | The satellites were right again. But the frame runs to the densest arm of an evolved disc, where the controls hold under half as much, so seven more of 189 steps were off |
 | Also drop any result that reaches over a centre about which the particles turn | Two discs still had five groups, since their peak was itself a knot in an arm |
-| **That about the peak or the centre of mass, whichever the particles turn about more** | Chosen. No step has a false group from its first step |
+| **That about the peak or the centre of mass, whichever the particles turn about more** | Chosen. No disc has a second group with the default `since` |
 
 **Heavier is not truer.** We had expected the heaviest result to be the right one, and a definition without any frame. So we searched all frames for eight stripped satellites, by direct sums.
 One that binds 177 particles in the frame of its nucleus binds 256 in a frame that moves 50 km/s toward its tidal tail, and the others gained 1 to 16%. That is the same runaway, with shear in place of rotation.
