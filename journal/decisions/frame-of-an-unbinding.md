@@ -22,6 +22,20 @@ So a system that does not turn keeps the frame in which its own nucleus rests. T
 A sphere that lies a little off the middle of a disc has the velocity with which the disc turns there. The centre of a disc without a bulge errs by a tenth of its sphere's radius, so that gave 10 to 33 km/s, and made the nucleus seem to cross its surroundings.
 [The growing sphere](tracked-systems.md#one-velocity) now counts that as noise: the sphere's angular velocity times the error of its centre. This needs six more sums in each shell. A system that does not turn gets no such allowance, so a real drift of its halo still shows.
 
+That alone was too generous for two discs that overlap and have no numbers. These are the errors of `centres` in 30 such pairs, whose centre of mass moves at 0.23:
+
+| The allowance | Median | Worst |
+|---|---|---|
+| None | 0.05 | 0.09 |
+| For every wider sphere | 0.17 | 0.21 |
+| That times the density at the sphere's rim over its mean | 0.11 | 0.19 |
+| Only if the two centres of mass are within 0.25 to 0.5 radii of the nucleus | 0.15 | 0.19 |
+| Within 0.15 to 0.3 radii | 0.05 | 0.10, but a lone thin disc with a small sphere was 0.06 off |
+| Within 3.5 to 5 errors of the centre | 0.06 | 0.19 |
+| **Within 2.5 to 3.5 errors** | 0.05 | 0.10 |
+
+The last limit was chosen on these pairs.
+
 ## Knots
 
 The densest point of a thin disc is a knot of noise, which passed for a peak in 2 of 120 discs. A nucleus now gives way to the wider sphere about it, if it is no denser than that one's middle within four standard errors.

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from support.spheres import disc_with, host_with, kuzmin_disc, plummer, run_of
+from support.spheres import disc_with, host_with, kuzmin_disc, plummer, run_of, tilted_discs
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -110,3 +110,10 @@ def test_a_tilted_disc_that_is_hardly_a_peak_has_its_mass(start_pool, tmp_path, 
     second = positions[:, [0, 2, 1]] + (2.5, 0, 0), velocities[:, [0, 2, 1]] * 0.5**0.5 + (0, 0.7, 0), masses / 2
     groups = run_of(start_pool, tmp_path, *map(np.concatenate, zip(first, second))).groups()
     assert groups.masses == pytest.approx([1, 0.5], rel=0.15)
+
+
+@pytest.mark.parametrize("seed", [101, 105])
+def test_a_discs_rotation_does_not_excuse_the_drift_toward_its_neighbour(start_pool, tmp_path, seed):
+    """The pair's centre of mass moves at 0.23."""
+    found = run_of(start_pool, tmp_path, *tilted_discs(np.random.default_rng(seed))).centres(count=1)
+    assert np.linalg.norm(found.centres[0]) < 0.2 and np.linalg.norm(found.velocities[0]) < 0.1

@@ -47,3 +47,10 @@ def disc_with(rng, count, scale, distance):
     disc, (positions, velocities, masses) = kuzmin_disc(rng, 6000), plummer(rng, count, count / 6000, scale)
     placed = positions + (distance, 0, 0), velocities + (0, 0.9 * distance / (1 + distance**2) ** 0.75, 0), masses
     return map(np.concatenate, zip(disc, placed))
+
+
+def tilted_discs(rng):
+    """A disc at rest, and one of half its mass that stands across it, 2.5 scales away."""
+    first, (positions, velocities, masses) = kuzmin_disc(rng, 4000), kuzmin_disc(rng, 2000)
+    second = positions[:, [0, 2, 1]] + (2.5, 0, 0), velocities[:, [0, 2, 1]] * 0.5**0.5 + (0, 0.7, 0), masses / 2
+    return map(np.concatenate, zip(first, second))

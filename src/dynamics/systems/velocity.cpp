@@ -22,14 +22,18 @@ constexpr Fade kMerged{0.25, 0.5};
 // The error of the centre of a sphere that barely holds a peak, in its radii, times the root of its count. A mean of
 // its weighted points errs by 0.58 in a plane, and a stiffness of a fifth makes five times as much of that.
 constexpr double kErrorOfACentre = 2.9;
+// Two spheres are about one middle if their centres of mass are within so many such errors.
+constexpr Fade kConcentric{2.5, 3.5};
 
 struct Estimate {
   Vector velocity{};
+  Vector offset{};  // Of its centre of mass, in radii of the nucleus.
   double mass = 0;
   double variance = 0;  // Of the particles' velocities.
   double squared_noise = 0;
-  double grain = 0;     // The mean mass of a particle, by mass. Bodies, such as black holes, are left out.
-  double rotation = 0;  // Its angular velocity, times the radius of the nucleus.
+  double grain = 0;            // The mean mass of a particle, by mass. Bodies, such as black holes, are left out.
+  double error_of_centre = 0;  // In its radii, if it is the nucleus.
+  double rotation = 0;         // Its angular velocity, times the radius of the nucleus.
 };
 
 void add_scaled(Vector& sum, const Vector& term, double factor) {
@@ -41,18 +45,18 @@ Estimate estimate_of(const Shells& shells, size_t count, double mass) {
   const std::span inner = std::span(shells).first(count);
   Estimate estimate{.mass = mass};
   std::array<double, kTypes> populations{};
-  Vector offset{}, spin{};
+  Vector spin{};
   for (const Shell& shell : inner) {
     for (size_t type = 0; type < kTypes; ++type) {
       add_scaled(estimate.velocity, shell[type].momentum, 1 / mass);
-      add_scaled(offset, shell[type].mass_times_offset, 1 / mass);
+      add_scaled(estimate.offset, shell[type].mass_times_offset, 1 / mass);
       add_scaled(spin, shell[type].angular_momentum, 1 / mass);
       populations[type] += shell[type].population;
     }
   }
   const double inertia = std::ldexp(0.5, 2 * static_cast<int>(count - 1));  // That of an even disc.
-  estimate.rotation = distance(spin, cross(offset, estimate.velocity)) / inertia;
-  double particles = 0;
+  estimate.rotation = distance(spin, cross(estimate.offset, estimate.velocity)) / inertia;
+  double particles = 0, population = 0;
   for (const Shell& shell : inner) {
     for (size_t type = 0; type < kTypes; ++type) {
       const ShellSums& motion = shell[type];
@@ -63,12 +67,16 @@ Estimate estimate_of(const Shells& shells, size_t count, double mass) {
       estimate.squared_noise += squares * (motion.mass / mass) / motion.count;
       estimate.variance += squares;
       particles += motion.count;
+      population += motion.population;
       const double is_population = std::min(populations[type] / kFewestInAPopulation, 1.0);
       estimate.grain += is_population * is_population * (motion.mass / mass) * motion.mass / motion.population;
     }
   }
   // A black hole is no sample of anything, but it wanders as if it shared the energy of the stars about it.
   estimate.squared_noise = std::max(estimate.squared_noise, estimate.variance / particles);
+  if (estimate.variance > 0)
+    estimate.error_of_centre =
+        kErrorOfACentre * std::sqrt(estimate.squared_noise / estimate.variance * particles / population);
   return estimate;
 }
 
@@ -86,10 +94,12 @@ std::vector<Estimate> estimates_of(const Shells& shells) {
 
 // Besides its shot noise, a sphere of fine particles wanders, since the coarse ones about it kick it until it has the
 // energy of one of them. The two means share the inner particles, so only a part of that shows in their difference.
-// And a sphere that lies a little off the middle of a disc has the velocity with which the disc turns there.
+// And a sphere that lies a little off the middle of a disc has the velocity with which the disc turns there. That
+// excuses no wider sphere whose mass lies elsewhere, as it does once it takes in a neighbour.
 double agreement_of(const Estimate& nucleus, const Estimate& inner, const Estimate& wider) {
-  const double count = nucleus.squared_noise > 0 ? nucleus.variance / nucleus.squared_noise : INFINITY;
-  const double turning = inner.rotation * kErrorOfACentre / std::sqrt(count);
+  const double error = nucleus.error_of_centre;
+  const double turning =
+      error > 0 ? kConcentric.at(distance(inner.offset, wider.offset) / error) * inner.rotation * error : 0;
   const double squared_wander = inner.variance * wider.grain / inner.mass;
   const double difference = distance(inner.velocity, wider.velocity);
   const double outer_share = 1 - inner.mass / wider.mass;
