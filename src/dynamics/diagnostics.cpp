@@ -86,6 +86,7 @@ uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64
 }
 
 constexpr uint32_t kFirstVersionThatSeesCores = 11;
+constexpr uint32_t kFirstVersionThatSeesSheets = 13;
 
 // Adds to each particle's term of the potential energy, sets that of the virial, and returns the greatest sharpness of
 // the external field.
@@ -136,8 +137,19 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
       sharpest = std::max(sharpest, sharpness * sharpness);
     }
   };
+  const auto judge_sheet = [&](const ExternalPotential& term) {
+    double nearest_squared = INFINITY;
+    for (size_t i = 0; i < end - begin; ++i) {
+      const double x = field.position[0][i], y = field.position[1][i], z = field.position[2][i];
+      nearest_squared = std::min(nearest_squared, x * x + y * y + z * z);
+    }
+    const double step = step_through_sheet(term, std::sqrt(nearest_squared)), sharpness = 2 * kEta / (step * step);
+    sharpest = std::max(sharpest, sharpness * sharpness);
+  };
   judge(field, INFINITY, false);
   for (const ExternalPotential& term : physics.external.terms()) {
+    if (physics.version >= kFirstVersionThatSeesSheets && term.kind == ExternalPotential::Kind::logarithmic)
+      judge_sheet(term);
     if (physics.version < kFirstVersionThatSeesCores) break;
     if (core_of(term) < std::ranges::max(physics.softening)) {
       judge(ExternalField(with_only(physics, term), particles, begin, end), core_of(term), can_be_flown_past(term));
@@ -152,6 +164,13 @@ double add_external_terms(const Physics& physics, const Particles& particles, si
 
 double advised_time_step(double softening, double acceleration) {
   return std::sqrt(2 * kEta * softening / acceleration);
+}
+
+double step_through_sheet(const ExternalPotential& term, double distance) {
+  if (term.kind != ExternalPotential::Kind::logarithmic) return INFINITY;
+  const double speed = term.parameters[0], flattening = std::min(term.parameters[2], term.parameters[3]);
+  const double thickness = flattening * (core_of(term) + distance);
+  return flattening < 1 && thickness > 0 ? advised_time_step(thickness, speed * speed / (2 * thickness)) : INFINITY;
 }
 
 Diagnostics Diagnostics::measure(const Physics& physics, const Particles& particles, size_t begin, size_t end,

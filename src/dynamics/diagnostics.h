@@ -33,6 +33,9 @@ struct Conserved {
 
 // The step that GADGET's usual criterion allows a particle with this softening and acceleration.
 double advised_time_step(double softening, double acceleration);
+// A flattened logarithmic potential is a sheet that every orbit crosses. It pulls hardest at the sheet's own thickness,
+// and this is the step that suits that at a distance from the centre. It is infinite for any other term.
+double step_through_sheet(const ExternalPotential& term, double distance);
 
 // Partial sums. Addition is exactly associative and commutative.
 class Diagnostics {

@@ -81,14 +81,6 @@ double step_through_cusp(const Physics& physics, const ExternalPotential& term, 
   return squared_speed > 0 ? advised_time_step(kExternalLengthOverRadius * size, squared_speed / size) : INFINITY;
 }
 
-// A flattened logarithmic potential is a sheet that every orbit crosses. It pulls hardest at the sheet's own thickness.
-double step_through_sheet(const ExternalPotential& term, double reached) {
-  if (term.kind != ExternalPotential::Kind::logarithmic) return INFINITY;
-  const double speed = term.parameters[0], flattening = std::min(term.parameters[2], term.parameters[3]);
-  const double thickness = flattening * (core_of(term) + reached);
-  return flattening < 1 && thickness > 0 ? advised_time_step(thickness, speed * speed / (2 * thickness)) : INFINITY;
-}
-
 }  // namespace
 
 bool is_bound(const Physics& physics, const ExtendedBody& body) {

@@ -89,6 +89,14 @@ def test_the_default_step_resolves_a_flattened_logarithmic_potential(evolve):
                                                        abs=0.02 * result.lines[-1]["kinetic"])
 
 
+def test_the_advised_step_resolves_a_flattened_logarithmic_potential(evolve):
+    model, sheet = "plummer:n=300,mass=1,radius=1", ("--external", "logarithmic:speed=220,core=0.1,qz=0.02")
+    advised = least_advised(evolve(model, 1000, *sheet))
+    result = evolve(model, round(0.03 / advised), *sheet, "--dt", advised)
+    assert "the energy has changed" not in result.stderr
+    assert least_advised(evolve(model, 1000, *sheet, "--physics-version", 12)) > 1.5 * advised
+
+
 def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve):
     own = evolve(DWARF, 1).lines[1]["time"]
     assert evolve(DWARF + ",x=300,vy=120", 1, *HOST).lines[1]["time"] == own
