@@ -242,6 +242,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replacing and recovering runs
 
+- [`run --dir --run ID` brought a replaced run back over a third run's name](closed/local-recovery-took-a-name.md)
 - [A branch with another time step ended at another time than its parent](closed/branch-missed-its-parents-end.md)
 - [A branch got its grandparent's physics](closed/branch-got-its-grandparents-physics.md)
 - [While `delete` waited for a replacement's snapshots, the old run was replaced](closed/delete-let-the-old-run-be-replaced.md)
@@ -655,6 +656,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Physics
 
+- [The advised step ignored the thickness of a flattened potential](closed/advised-step-ignored-a-sheet.md)
 - [The audit barred sound servers in a large pool with small slices](closed/audit-barred-sound-servers.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](closed/clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](closed/coarse-kicks-counted-twice.md)

@@ -67,12 +67,7 @@ void resume(const Options& options) {
   RemotePool pool(options.pool);
   if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.run)) {
     bring_back(pool, *replaced);
-    for (const pb::ClusterConfig config = pool.config(); const pb::Run& other : config.runs()) {
-      if (other.hidden() || other.name() != replaced->name() || other.id() == replaced->id()) continue;
-      spdlog::warn("the name {} will mean the old run again, so give the ID {} for its replacement", other.name(),
-                   run_id_text(other.id()));
-    }
-    spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", replaced->name());
+    tell_of_recovery(pool.config(), *replaced);
   }
   const RunList runs = pool.runs();
   const ListedRun& run = runs.to_resume(options.run);

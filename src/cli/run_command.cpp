@@ -7,6 +7,7 @@
 
 #include "balance/params.h"
 #include "cli/admin/pool_folder.h"
+#include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cli/local/enrolment.h"
@@ -222,7 +223,8 @@ bool bring_back_if_replaced(const RunFolder& folder, MetadataRecord& record, con
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_recoverable(run)) continue;
     if (run_id_text(run.id()) == id) {
-      spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
+      if (const std::string why = clash_of_names(config, run, ""); !why.empty()) throw InputError("{}", why);
+      tell_of_recovery(config, run);
       const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
       config.mutable_retention()->clear_losses();  // They were found without this run.
       recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);

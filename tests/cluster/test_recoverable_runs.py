@@ -78,3 +78,14 @@ def test_a_revocation_holds_no_step_of_an_ancestor_that_shares_none(runs):
     wait_until(lambda: recoverable(runs) == ["branch"], "the replacement")
     runs.operate("revoke", "server", "stranger")
     assert old not in runs_with_holds()
+
+
+def test_a_stopped_folder_brings_no_run_back_over_a_third_runs_name(runs):
+    old = runs.listed()["old"]["id"]
+    runs.operate("submit", "--replace", "--name", "new", "--ic", IC, "--steps", 2)
+    wait_until(lambda: "old" not in runs.listed(), "the replacement")
+    runs.operate("submit", "--name", "old", "--ic", IC, "--steps", 1)
+    runs.wait_for("old")
+    assert runs.pool.stop() == 0
+    done = driftwell("run", "--dir", runs.pool.dir, "--threads", 1, "--run", old, "--steps", 5, check=False)
+    assert done.returncode == 2 and "would take that name over" in done.stderr

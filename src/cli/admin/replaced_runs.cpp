@@ -68,4 +68,13 @@ void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, Ru
   }
 }
 
+void tell_of_recovery(const pb::ClusterConfig& config, const pb::Run& run) {
+  for (const pb::Run& other : config.runs()) {
+    if (other.hidden() || other.name() != run.name() || other.id() == run.id()) continue;
+    spdlog::warn("the name {} will mean the old run again, so give the ID {} for its replacement", other.name(),
+                 run_id_text(other.id()));
+  }
+  spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
+}
+
 }  // namespace driftwell

@@ -22,4 +22,7 @@ std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run);
 // Deletes those of them that still wait behind `replacement`.
 void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId replacement);
 
+// Says that the run is back, and what its name means now.
+void tell_of_recovery(const pb::ClusterConfig& config, const pb::Run& run);
+
 }  // namespace driftwell

@@ -380,14 +380,7 @@ std::string CommandRunner::objection_to_recovery(const pb::Run& run, const pb::C
     return "the run has been replaced; `driftwell resume --run ID` of release 0.7 or later brings it back";
   const std::string submitter =
       command.has_signed_request() ? context_.signatures.read_order(command.signed_request()).submitter() : "";
-  for (const pb::Run* other : visible_runs(lead_.config())) {
-    if (other->name() != run.name() || (other->id() == run.replaced_by() && may_change(submitter, *other))) continue;
-    return fmt::format(
-        "run {} cannot come back while another run is called {}, since it would take that name over. Branch that run "
-        "under another name, and then delete it",
-        run_id_text(run.id()), run.name());
-  }
-  return "";
+  return clash_of_names(lead_.config(), run, submitter);
 }
 
 pb::Reply CommandRunner::amend_run(const pb::Command& command) {

@@ -8,6 +8,7 @@
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/submitters.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/retention/admission.h"
 #include "cluster/retention/hold_restoration.h"
@@ -176,6 +177,17 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   }
   const RunId id = (*config.add_runs() = std::move(run)).id();
   return accept(old ? message + describe_replacement(config, inputs.histories, id) : message);
+}
+
+std::string clash_of_names(const pb::ClusterConfig& config, const pb::Run& run, const std::string& submitter) {
+  for (const pb::Run* other : visible_runs(config)) {
+    if (other->name() != run.name() || (other->id() == run.replaced_by() && may_change(submitter, *other))) continue;
+    return fmt::format(
+        "run {} cannot come back while another run is called {}, since it would take that name over. Branch that run "
+        "under another name, and then delete it",
+        run_id_text(run.id()), run.name());
+  }
+  return "";
 }
 
 void recover_run(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run) {
