@@ -123,6 +123,19 @@ def test_no_well_is_missing_however_many_particles_there_are(case: str, start_po
         assert mean_potential(pool, ids=world.id[i]) == pytest.approx(world.potential[i], rel=4e-3)
 
 
+def test_missing_well_bounds_what_the_neighbours_of_a_crowd_lack(start_pool: Any, tmp_path: Path) -> None:
+    """P297. These wells are too shallow to be corrected, so some of them are really missing."""
+    rng = np.random.default_rng(11)
+    snapshot = with_retinue(rng, blob(rng, 50_000, 50)) + blob(rng, 50_000, 50)
+    pool, world = pool_and_truth(start_pool, tmp_path, snapshot, 0.1)
+    assert "missing_well" not in arrays(pool, "profile", rmax=1e5)
+    errors = []
+    for i in np.flatnonzero(world.mass == NEIGHBOUR)[:30]:
+        one = arrays(pool, "profile", ids=world.id[i], rmax=1e5, scale="linear", bins=1, mean="potential")
+        errors.append(1 - one["mean_potential"][0] / world.potential[i])
+    assert 5e-4 < max(errors) <= one["missing_well"] <= 4e-3
+
+
 def test_a_cluster_of_nothing_but_pairs(start_pool: Any, tmp_path: Path) -> None:
     """Every particle lies in its partner's well, and their corrections are too many for one scan."""
     rng = np.random.default_rng(9)

@@ -82,6 +82,7 @@ Room::FirstScan Room::allow_first_scan(const Asker& asker) {
 
 std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> arrays) {
   const Units units = reader.units();
+  if (reader.missing_well()) arrays.push_back(make_scalar("missing_well", *reader.missing_well()));
   arrays.push_back(make_scalar("step", reader.step().value));
   arrays.push_back(make_scalar("time", reader.time()));
   arrays.push_back(make_scalar("unit_length_cm", units.length_cm));

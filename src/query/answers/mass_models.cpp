@@ -197,11 +197,21 @@ double reach_of_errors(const Physics& physics, const RoughLump& one) {
   return std::min(std::max(portable::exp(portable::log(std::max(cubed, 1.0)) / 3), well), kLongest);
 }
 
+bool is_coarse(const RoughLump& one) { return one.roughness > kWorstRoughness || one.graininess > kWorstGraininess; }
+
+// The well of a coarse leaf is corrected as far as `reach_of_errors`, where it has fallen to the wanted graininess.
+double missing_well(const std::vector<RoughLump>& judged) {
+  double greatest = 0;
+  for (const RoughLump& one : judged)
+    greatest = std::max(greatest, is_coarse(one) ? std::min(one.graininess, kWantedGraininess) : one.graininess);
+  return greatest;
+}
+
 std::vector<std::vector<CoarseLeaf>> coarse_leaves(const Physics& physics, const std::vector<Family>& families,
                                                    const std::vector<RoughLump>& judged) {
   std::vector<std::vector<CoarseLeaf>> leaves(families.size());
   for (const RoughLump& one : judged) {
-    if (!(one.roughness > kWorstRoughness || one.graininess > kWorstGraininess)) continue;
+    if (!is_coarse(one)) continue;
     const auto& [low, width_bits] = families[one.family].tree->leaves[one.lump.leaf];
     const auto margin = static_cast<uint64_t>(reach_of_errors(physics, one));
     GridBox zone;
@@ -270,6 +280,7 @@ FittedModel fit(StepReader& reader) {
       fitted.model = model_of(reader.physics(), families);
       const std::vector<RoughLump> judged = judge_lumps(fitted.model, families);
       fitted.coarse = coarse_leaves(reader.physics(), families, judged);
+      fitted.missing_well = missing_well(judged);
       const std::vector<RoughLump> rough = those_over(judged, &RoughLump::roughness, kWantedRoughness);
       std::vector<RoughLump> grainy = those_over(judged, &RoughLump::graininess, kWantedGraininess);
       std::erase_if(grainy, std::not_fn(is_worth_parting));
@@ -324,6 +335,7 @@ MassModels::MassModels(const ViewWatch& watch, uint64_t limit_bytes)
 std::shared_ptr<const FittedModel> MassModels::get(StepReader& reader) {
   auto fitted = memo_.get(cache_key(reader), kRememberedFor, [&] { return fit(reader); });
   reader.set_urgency(pb::QueryTask::BULK);
+  reader.note_missing_well(fitted->missing_well);
   return fitted;
 }
 

@@ -21,6 +21,7 @@ struct CoarseLeaf {
 struct FittedModel {
   pb::MassModel model;
   std::vector<std::vector<CoarseLeaf>> coarse;  // For each family, by rising leaf.
+  double missing_well = 0;  // The greatest share of a potential that one well can still lack once it is corrected.
 };
 
 struct Correction {

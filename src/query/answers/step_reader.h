@@ -136,6 +136,10 @@ class StepReader {
   // From here on, only these slices of this version are read. Throws VersionChanged if it is not the map's.
   void restrict_to(const pb::Version& version, const pb::Share& slices);
 
+  // The greatest share of a potential that the models of the mass have left out so far. Empty if none was used.
+  std::optional<double> missing_well() const { return missing_well_; }
+  void note_missing_well(double share) { missing_well_ = std::max(missing_well_.value_or(0), share); }
+
   // About how much of its CPU a scan of the selection would take from each server that it reaches.
   double estimate_seconds(const pb::Selection& selection);
   // Runs `work`, which turns about this many particles or pixels into an answer, within the queries' share.
@@ -198,6 +202,7 @@ class StepReader {
   Physics physics_;
   StepMapPtr map_;  // Null until it is needed.
   std::optional<std::vector<pb::Part>> only_;
+  std::optional<double> missing_well_;
 };
 
 Particles sorted_by_id(const Particles& particles);
