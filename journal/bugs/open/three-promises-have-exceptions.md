@@ -11,3 +11,8 @@
 **Is a fix left to try?** No. Each would break another promise or a run that works, so we built none.
 
 **The tests.** `tests/known_issues/test_promises_with_exceptions.py` has one for each.
+
+## The expansion
+
+No fix is possible. P308 says that each coefficient is the one that galpy computes from the particles, and limits `nmax` to 40 and `lmax` to 12. That leaves the program no choice about any number in the answer, and so none about its error.
+Nor could other coefficients do. The 6,929 smooth terms cannot hold the softened well of each of a million particles, whose share of the potential does not shrink with `--accuracy`. `field` gives the true potential at any points.
