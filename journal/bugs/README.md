@@ -374,6 +374,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [A sound server with a costly slice was taken for hung](closed/costly-slice-was-taken-for-hung.md)
 - [An old CPU had to compute when only its disk was needed](closed/old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](closed/blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](closed/call-dials-a-dead-link.md)
@@ -405,6 +406,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 ## Queries
 
 - [The reader of lists knew words, and no cells](closed/lists-had-no-cells.md)
+- [The potential lacked the wells of a crowd of heavy particles](closed/crowd-of-heavy-particles-had-no-wells.md)
 - [A stripped group left the list, and its nucleus had its mass](closed/merged-groups-come-back.md)
 - [Some queries timed out under the full load](closed/some-queries-time-out.md)
 - [The columns of a list were mixed, and exact IDs in floating point were refused](closed/columns-of-a-list-were-mixed.md)
@@ -656,6 +658,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Physics
 
+- [Forces on satellites missed their accuracy](closed/satellites-missed-the-accuracy.md)
 - [The advised step ignored the thickness of a flattened potential](closed/advised-step-ignored-a-sheet.md)
 - [The audit barred sound servers in a large pool with small slices](closed/audit-barred-sound-servers.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](closed/clumps-on-the-position-grid.md)

@@ -22,6 +22,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, and why the holes recoil in every substep.
 - [Pipelines and lean multipoles](pipelines.md): a tenth off the step at the same accuracy, nine things that lost, and the roofline that is left.
 - [A leaner force pass](a-leaner-force-pass.md): pair kernels from dot products, tolerances by shape, the roofline, and why a run does not measure its own error.
+- [Bounded force errors](bounded-force-errors.md): a bound replaces the fitted angles and weights, errors that many particles share get less room, and what that costs.
 - [The CPU of a large pool](the-cpu-of-a-large-pool.md): why that gain did not show with 160 million particles, three faults of the tree's phase, and a looser walk that lost.
 - [Stalls and turns](stalls-and-turns.md): where a small pool's step goes, a few per cent off the pass, and turns that end when mail comes.
 - [Weak fields in large runs](weak-fields-in-large-runs.md): why one server took 2 s a step with 1.2 billion particles, and no longer needs to.

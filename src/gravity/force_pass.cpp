@@ -14,6 +14,7 @@ constexpr ServerId kOnlyServer = 1;
 
 constexpr uint32_t kFirstVersionThatWalksAgain = 7;
 constexpr uint32_t kFirstVersionThatSumsDirectly = 8;
+constexpr uint32_t kFirstVersionThatShowsItsShortcuts = 13;  // The answers of older ones were fixed without them.
 
 struct LonePass {
   LonePass(const Physics& physics, const Particles& particles)
@@ -31,24 +32,40 @@ struct LonePass {
   fmm::Pass pass;
 };
 
-uint64_t checksum_of_forces(const Physics& physics, const Particles& particles) {
-  const std::vector<Force> forces = compute_forces(physics, particles);
-  return checksum({reinterpret_cast<const char*>(forces.data()), forces.size() * sizeof(Force)});
+uint64_t checksum_of(std::span<const Force> forces) {
+  return checksum({reinterpret_cast<const char*>(forces.data()), forces.size_bytes()});
 }
 
-// Two softenings, a dense core, a wide halo and an outlier, so that every kernel takes part.
-uint64_t fingerprint(uint32_t version, Kernel kernel, double accuracy, uint64_t count) {
-  const Physics physics{.softening = {0, 0x1p14, 0x1p15}, .kernel = kernel, .accuracy = accuracy, .version = version};
+uint64_t checksum_of_forces(const Physics& physics, const Particles& particles) {
+  return checksum_of(compute_forces(physics, particles));
+}
+
+// Two softenings, a dense core, a wide halo and perhaps an outlier, so that every kernel takes part.
+Particles fixed_particles(uint64_t count, bool has_outlier) {
   std::mt19937_64 random(count);
   Particles particles;
   for (uint64_t id = 0; id < count; ++id) {
     Particle particle{
         .id = id, .type = static_cast<uint8_t>(1 + id % 2), .mass = 0x1p-14 * static_cast<double>(1 + id % 3)};
-    const int bits = id == 0 ? 50 : 14 + static_cast<int>(id % 15);
+    const int bits = id == 0 && has_outlier ? 50 : 14 + static_cast<int>(id % 15);
     for (int64_t& x : particle.position) x = Grid::kPositionCentre + (static_cast<int64_t>(random()) >> (63 - bits));
     particles.push_back(particle);
   }
-  return checksum_of_forces(physics, particles);
+  return particles;
+}
+
+uint64_t fingerprint(uint32_t version, Kernel kernel, double accuracy, uint64_t count) {
+  const Physics physics{.softening = {0, 0x1p14, 0x1p15}, .kernel = kernel, .accuracy = accuracy, .version = version};
+  return checksum_of_forces(physics, fixed_particles(count, true));
+}
+
+// The walk of a large run, on few particles. An outlier would keep it from its packets of leaves.
+uint64_t fingerprint_of_shortcuts(uint32_t version, Kernel kernel, double second_softening, uint64_t count) {
+  const Particles particles = fixed_particles(count, false);
+  LonePass alone({.softening = {0, 0x1p20, second_softening}, .kernel = kernel, .version = version}, particles);
+  alone.rules.large_run = static_cast<double>(count);
+  finish_alone(alone.pass, count);
+  return checksum_of(alone.pass.forces(0));
 }
 
 // Tracers in the middle of masses that lie in opposite pairs, so that the tracers' leaves walk the tree again.
@@ -109,6 +126,10 @@ uint64_t known_answer(uint32_t version) {
       version ^ fingerprint(version, Kernel::spline, 1e-3, 4200) ^ fingerprint(version, Kernel::plummer, 1e-4, 300);
   if (version >= kFirstVersionThatWalksAgain) answer ^= fingerprint_where_pulls_cancel(version, 1e-3);
   if (version >= kFirstVersionThatSumsDirectly) answer ^= fingerprint_where_pulls_cancel(version, 1e-6);
+  if (version >= kFirstVersionThatShowsItsShortcuts) {
+    answer ^= fingerprint_of_shortcuts(version, Kernel::spline, 0x1p20, 4200) ^
+              fingerprint_of_shortcuts(version, Kernel::plummer, 0x1p21, 1000);
+  }
   return answer;
 }
 

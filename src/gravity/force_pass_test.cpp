@@ -358,6 +358,29 @@ TEST(ForcePass, GivesTheSameBitsAndDoubtsAndPassesAuditsInTinyClumps) {
   }
 }
 
+// Light particles in the middle of a hollow shell all walk again. A server whose turn took seconds would seem hung.
+TEST(ForcePass, CostlyParticlesMakeNoLongTurn) {
+  const Particles particles = World(14).shell(100'000, 1, 2000).halo(8000, 1e-9, 0.3).particles;
+  Physics physics = plain_physics();
+  physics.accuracy = 1e-4;
+  const std::vector<Force> expected = compute_forces(physics, particles);
+  const tbb::global_control one(tbb::global_control::max_allowed_parallelism, 1);
+  const std::atomic<bool> has_mail = false;
+  std::deque<Gravity> gravities;
+  SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 2, 2, 14));
+  simulated_pass.run({.timed = false}, [&](ServerId id, auto decomposition, auto owned, auto forecasts) {
+    return gravities.emplace_back(physics, &has_mail).begin(id, decomposition, owned, forecasts);
+  });
+  EXPECT_TRUE(same_bits(simulated_pass.forces(), expected));
+  constexpr double kLongTurn = 1.5e8;
+  double cost = 0;
+  for (const SimulatedPass::Server& server : simulated_pass.servers()) {
+    EXPECT_LT(server.costliest_turn, kLongTurn);
+    cost += server.pass->cost_so_far();
+  }
+  EXPECT_GT(cost, 5 * kLongTurn);
+}
+
 TEST(ForcePass, FetchesLittleForAForceThatSymmetryMakesZero) {
   World world(9);
   world.halo(400'000, 1, 300);
@@ -396,7 +419,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {10, 0xc81345dd2d3e1e72U},
                                                            {11, 0x018c68c0d809e41bU},
                                                            {12, 0xeaacf52a96cdfd09U},
-                                                           {13, 0x8cd23f6468ee3ffeU}}));
+                                                           {13, 0xaf136148d05c7777U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

@@ -117,10 +117,9 @@ HWY_INLINE Ints counting_from(int first) {
 
 // A first guess y at 1/sqrt(x), from the bits of x alone: the CPUs' own estimates differ. Then x y^2 is in
 // [3/4, 27/32], and the polynomials below are minimax fits of its powers over that range.
-template <uint32_t kMagic = 0x5f200000>
 HWY_INLINE Floats guess_inverse_root(Floats x) {
   constexpr hn::CappedTag<uint32_t, kLanes> kBits;
-  return hn::BitCast(kFloats, hn::Set(kBits, kMagic) - hn::ShiftRight<1>(hn::BitCast(kBits, x)));
+  return hn::BitCast(kFloats, hn::Set(kBits, 0x5f200000) - hn::ShiftRight<1>(hn::BitCast(kBits, x)));
 }
 
 // x^(-1/2), to 1.6e-5 or, with a step of Newton's method, to rounding.

@@ -31,6 +31,7 @@ class SimulatedPass {
     std::set<ServerId> peers;
     size_t cell_messages = 0, cell_message_bytes = 0, summary_bytes = 0, top_bytes = 0;
     double busy_s = 0, free_at_s = 0, finished_at_s = 0;
+    double costliest_turn = 0;  // In the units of `ForcePass::cost_so_far`.
   };
   using Begin = std::function<std::unique_ptr<ForcePass>(ServerId, std::shared_ptr<const Decomposition>,
                                                          std::vector<OwnedRange>, std::vector<RangeForecast>)>;
@@ -117,10 +118,12 @@ class SimulatedPass {
     Server& server = servers_[id - 1];
     ForcePass::Output output;
     const bool was_finished = server.pass->finished();
+    const double cost_before = server.pass->cost_so_far();
     double took_s = seconds_for([&] { output = server.pass->advance(); }) + handling_s(std::exchange(unread_[id], 0));
     for (const ForcePass::CellMessage& cell_message : output.cell_messages)
       took_s += handling_s(cell_message.bytes.size());
     server.busy_s += took_s;
+    server.costliest_turn = std::max(server.costliest_turn, server.pass->cost_so_far() - cost_before);
     server.free_at_s = now_s_ + took_s;
     if (!was_finished) server.finished_at_s = server.free_at_s;
     if (!was_finished && server.pass->finished()) targets_[id - 1] = server.pass->targets();

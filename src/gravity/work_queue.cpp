@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kUpperJobWeight = 400;         // A packet above the buckets takes as long as this many particles.
 constexpr size_t kLeastParticlesInTurn = 6000;  // For each thread, about 1 ms. Starting a turn takes a tenth of that.
+constexpr double kMostCostOfAParticle = 1000;   // In a turn. An ordinary particle costs about a third of this.
 
 }  // namespace
 
@@ -61,14 +62,19 @@ void WorkQueue::work(size_t particles, RemoteCells& remote) {
   std::atomic<bool> must_ask = false;
   // Without a mailbox the turns must not depend on the threads' timing, since SpilledForces repeats them.
   const auto is_cut_short = [&] { return workspace_.has_mail != nullptr && (must_ask || *workspace_.has_mail); };
-  for (size_t done = 0; done < particles && has_work() && (done < least || !is_cut_short());) {
+  std::atomic<double> cost = 0;
+  const auto is_spent = [&] {
+    return workspace_.has_mail != nullptr && cost > kMostCostOfAParticle * static_cast<double>(particles);
+  };
+  for (size_t done = 0; done < particles && has_work() && !is_spent() && (done < least || !is_cut_short());) {
     std::vector<Task> batch = take_batch(particles - done);
     size_t certain = 0;
     for (const Task& task : batch) certain += std::exchange(done, done + weight(task)) < least ? 1 : 0;
     std::vector<std::optional<JobResult>> results(batch.size());
     deal(batch.size(), [&](size_t i) {
-      if (i >= certain && is_cut_short()) return;
-      for (const StalledJob& stalled : results[i].emplace(run(batch[i])).stalled) {
+      if (is_spent() || (i >= certain && is_cut_short())) return;
+      cost += results[i].emplace(run(batch[i])).cost;
+      for (const StalledJob& stalled : results[i]->stalled) {
         if (stalled.is_refining || stalled.job.target->is_upper) must_ask = true;
       }
     });
@@ -126,7 +132,8 @@ void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
     Target& finest = workspace_.refined_buckets.try_emplace(name_of(task.bucket), target).first->second;
     if (target.tolerance < finest.tolerance) finest = target;
   }
-  for (Job& job : result.spawned) add(std::move(job));
+  for (Job& job : result.spawned)
+    task.job.target->is_upper ? add(std::move(job)) : ready_.push_back({std::move(job), task.bucket});
   for (StalledJob& stalled : result.stalled) {
     // A first miss is a near miss. Each further one shows the prediction to be more wrong.
     const auto stalls = stalled.is_refining ? 1 : task.stalls + 1;

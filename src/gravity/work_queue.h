@@ -17,8 +17,8 @@ class WorkQueue {
             Workspace& workspace);
   WorkQueue(const WorkQueue&) = delete;
 
-  // Runs jobs of about this many particles in all, and asks for what they miss. Stops sooner if mail has come, or if
-  // a job has missed cells and may well miss more once it has them.
+  // Runs jobs of about this many particles in all, and asks for what they miss. Stops sooner if mail has come, if
+  // they prove far more costly than usual, or if a job has missed cells and may well miss more once it has them.
   void work(size_t particles, RemoteCells& remote);
   // Looks for stalled jobs whose cells have come.
   void wake();

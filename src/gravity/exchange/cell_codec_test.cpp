@@ -19,7 +19,7 @@ class Leaves : public testing::Test {
       LeafParticles leaf{.count = static_cast<int>(k % 3 == 0 ? random_() % kLanes + 1 : kLanes),
                          .softening = static_cast<uint8_t>(k / 100 % 8),
                          .remainders = rules_.remainders_of_cells,
-                         .heeds_shape = rules_.cells_heed_shape};
+                         .bounds_errors = rules_.bounds_errors};
       for (Lanes<int64_t>& position : leaf.position) {
         const uint64_t corner = random_() << random_() % 64, mask = k % 65 == 0 ? 0 : UINT64_MAX >> (k % 65 - 1);
         for (int i = 0; i < kLanes; ++i)

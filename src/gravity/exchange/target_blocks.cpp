@@ -6,13 +6,19 @@
 #define HWY_TARGET_INCLUDE "gravity/exchange/target_blocks.cpp"
 #include <hwy/foreach_target.h>
 
-#include "gravity/lanes-inl.h"
+#include "gravity/walk/sources-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
 namespace {
 
 constexpr float kLaneInset = 0.5F;  // A lane's centre is at least this many of its radii inside its bucket.
+
+constexpr float kLeavesInALane = 2;  // The radius of the smallest lanes that are no leaves, over that of a leaf.
+
+struct Tolerance {
+  Floats value, error_factor;
+};
 
 // The walk's own test, in units of about the cell's size so that nothing that matters overflows.
 class OpeningTest {
@@ -21,6 +27,7 @@ class OpeningTest {
     const Rules& rules = targets.rules;
     const float core = rules.core * rules.kernel_size[cell.finest];
     unit_ = rough_inverse(std::max(cell.radius, core));
+    is_bounded_ = rules.bounds_errors;
     core_ = core * unit_;
     radius_ = cell.radius * unit_;
     inner_radius_ = radius_ * static_cast<float>(!cell.is_leaf);  // Only particles open a leaf.
@@ -34,12 +41,20 @@ class OpeningTest {
 
   HWY_INLINE uint32_t lanes_that_open(const TargetBlock& block, int first) const {
     const Floats unit = all(unit_), zero = all(0);
-    const auto refuses = [&](Floats lane, Floats distance2, Floats angle_squared) __attribute__((always_inline)) {
+    const auto tolerance_of = [first](const TargetTolerance& all_lanes) DW_STAGE {
+      return Tolerance{load(&all_lanes.value[first]), load(&all_lanes.error_factor[first])};
+    };
+    const Floats leaf = load(&block.leaf_radius[first]) * unit;
+    const auto refuses = [&](Floats lane, Floats distance2, Floats angle_squared, Tolerance tolerance) DW_STAGE {
       const Floats radii = lane + all(radius_), extent = lane + all(spread_), extent2 = extent * extent;
-      return hn::Or(
-          hn::Or(angle_squared * distance2 <= radii * radii,
-                 load(&block.error_factor[first]) * distance2 < all(error_size_)),
-          (load(&block.tolerance[first]) * distance2) * distance2 * distance2 < all(weight_) * extent2 * extent2);
+      Floats gap = distance2, error_size = all(error_size_);
+      if (is_bounded_) {
+        gap -= radii * radii;
+        const Floats per_radius = hn::ApproximateReciprocal(fma(hn::Max(lane, leaf), kRatioOfSharedErrors, 0x1p-60F));
+        error_size *= sharing(all(radius_) * per_radius);
+      }
+      return hn::Or(hn::Or(angle_squared * distance2 <= radii * radii, tolerance.error_factor * gap < error_size),
+                    (tolerance.value * gap) * gap * gap < all(weight_) * extent2 * extent2);
     };
     Floats to_centre2 = zero, to_box2 = zero;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
@@ -51,15 +66,20 @@ class OpeningTest {
       to_box2 = hn::MulAdd(outside, outside, to_box2);
     }
     const Floats own = load(&block.radius[first]) * unit;
-    const Mask as_lane = hn::And(own < all(kOpeningRatio * inner_radius_),
-                                 refuses(own, hn::Max(to_centre2, all(core_ * core_)), all(upper_angle_squared_)));
+    const Mask as_lane = hn::And(
+        own < all(kOpeningRatio * inner_radius_),
+        refuses(own, hn::Max(to_centre2, all(core_ * core_)), all(upper_angle_squared_), tolerance_of(block.as_lane)));
     // The largest lane inside the target that would rather open this cell than be opened.
     const Floats lane =
         hn::Min(load(&block.opening_ratio[first]) * all(inner_radius_), load(&block.largest_lane[first]) * unit);
     const Floats inset = hn::MulAdd(all(kLaneInset), lane, load(&block.gap[first]) * unit);
     const Floats distance = hn::Max(hn::Sqrt(to_box2) + inset, all(core_));
+    const Tolerance wide = tolerance_of(block.of_leaves), narrow = tolerance_of(block.of_lanes);
+    const Mask by_leaves = lane < leaf * all(kLeavesInALane);
+    const Tolerance inner{hn::IfThenElse(by_leaves, wide.value, narrow.value),
+                          hn::IfThenElse(by_leaves, wide.error_factor, narrow.error_factor)};
     const Mask within = hn::Or(distance < all(unmixed_from_) + lane,
-                               refuses(lane, distance * distance, load(&block.angle_squared[first])));
+                               refuses(lane, distance * distance, load(&block.angle_squared[first]), inner));
     return bits_of(hn::Or(as_lane, hn::And(zero <= lane, within))) << first;
   }
 
@@ -73,6 +93,7 @@ class OpeningTest {
   std::array<std::pair<float, float>, 3> centre_;
   float unit_, core_, radius_, inner_radius_, spread_, weight_, error_size_, upper_angle_squared_;
   float unmixed_from_ = -INFINITY;
+  bool is_bounded_;
 };
 
 template <size_t kCells>

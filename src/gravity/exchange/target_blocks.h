@@ -9,10 +9,16 @@
 
 namespace driftwell::fmm {
 
+struct TargetTolerance {
+  Lanes<float> value, error_factor;
+};
+
 struct alignas(64) TargetBlock {
   std::array<Lanes<float>, 3> centre, centre_remainder;  // See TargetBlocks::from_origin.
   std::array<Lanes<float>, 3> low, high;
-  Lanes<float> radius, tolerance, error_factor;
+  Lanes<float> radius;
+  TargetTolerance as_lane, of_lanes, of_leaves;  // Its own, that of the lanes inside it, and that of its leaves.
+  Lanes<float> leaf_radius;
   Lanes<float> gap;           // From its box to the nearest particle.
   Lanes<float> largest_lane;  // Inside it. Negative if only the target itself counts.
   Lanes<float> opening_ratio, angle_squared;

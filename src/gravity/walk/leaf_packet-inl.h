@@ -1,6 +1,6 @@
 // The last stage of the walk for the ordinary leaves of one packet, in large runs from physics version 13 on. It does
 // what `LeafTarget` does for one leaf, and sooner: all stay in the packet's frame and share its queue, their tests take
-// a vector of sources at a time, and their pairs get the lean kernels. A leaf that turns out to be awkward, through a
+// a vector of sources at a time, and their pairs get the lean kernel. A leaf that turns out to be awkward, through a
 // blurred pair or pulls that cancel, begins again as a `LeafTarget`.
 #if defined(DRIFTWELL_GRAVITY_LEAF_PACKET_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DRIFTWELL_GRAVITY_LEAF_PACKET_INL_H
@@ -18,8 +18,8 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 
 class LeafPacket {
  public:
-  // How a source acts on a leaf: as a multipole outside or inside the softening, or by one of three pair kernels.
-  enum Kind { kFar, kNear, kCrude, kFair, kFast, kKinds };
+  // How a source acts on a leaf: as a multipole outside or inside the softening, or by one of two pair kernels.
+  enum Kind { kFar, kNear, kLean, kFast, kKinds };
 
   // The packet must have judged all of its `end` sources. Until the leaves are finished, they must stay in the queue.
   HWY_INLINE LeafPacket(const Walk& walk, const Cell& target, const Packet& packet, Sources& sources, int end,
@@ -61,21 +61,14 @@ class LeafPacket {
   // Returns false if a pair may be blurred. The result is then void.
   HWY_NOINLINE bool finish(int lane, const DeferredList& deferred_list, LeafForces& result) {
     const Cell& leaf = packet_.cell(lane);
-    LeafPulls pulls = start_pulls(lane), of_crude;
-    DW_UNROLL for (Pull& pull : of_crude) pull = {all(0), {all(0), all(0), all(0)}};
+    LeafPulls pulls = start_pulls(lane);
     List close{sources_.open_list.items, 0};
-    if (list(lane, kCrude).size > 0) add_pairs_outside<CrudeLaw>(lane, kCrude, close, of_crude);
-    if (list(lane, kFair).size > 0)
-      is_in_spline(leaf) ? add_pairs_in_spline(lane, pulls) : add_pairs_outside<FairLaw>(lane, kFair, close, pulls);
-    const float fair_bias = is_in_spline(leaf) ? FairLaw::kBiasInSpline : FairLaw::kBiasOutside;
+    if (list(lane, kLean).size > 0)
+      is_in_spline(leaf) ? add_pairs_in_spline(lane, pulls) : add_pairs_outside(lane, close, pulls);
+    const Floats bias = all(is_in_spline(leaf) ? LeanLaw::kBiasInSpline : LeanLaw::kBiasOutside);
     LeafPulls errors;
     DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-        errors[part].outward[axis] =
-            fma(of_crude[part].outward[axis], CrudeLaw::kBiasOutside, pulls[part].outward[axis] * all(fair_bias));
-      }
-      pulls[part] += of_crude[part];
-      errors[part].psi = pulls[part].psi * all(kBiasOfPotential);
+      errors[part] = {pulls[part].psi * all(kBiasOfPotential), scaled(pulls[part].outward, bias)};
     }
     if (!add_the_rest(lane, close, deferred_list, pulls, result)) return false;
     if (are_small(leaf, errors, result)) [[likely]]
@@ -89,7 +82,7 @@ class LeafPacket {
   float inner_pulls(int lane) const {
     const Cell& leaf = packet_.cell(lane);
     float sum = has_fast_self(lane) ? hn::GetLane(inner_pulls_of(rules_, leaf, all(0), all(size_))) : 0;
-    for (const Kind kind : {kNear, kCrude, kFair, kFast})
+    for (const Kind kind : {kNear, kLean, kFast})
       sum += inner_pulls_on(rules_, leaf, packet_.offset(lane), sources_, list(lane, kind));
     return sum;
   }
@@ -99,25 +92,23 @@ class LeafPacket {
   // A smaller leaf would be blurred in the packet's frame, or would need the remainders of its sources.
   static constexpr float kLeastShareOfRadius = 0x1p-5F;
   static constexpr float kLeastRadius = 0x1p14F * kGridStep;
-  // In radii of the packet. The offsets of a wider source are too coarse for the lean kernels.
+  // In radii of the packet. The offsets of a wider source are too coarse for the lean kernel.
   static constexpr float kWidestLeanSource = 7;
 
-  // In kernel sizes. A smaller leaf meets only the inside of the spline as pairs, where the laws' potential is biased.
+  // In kernel sizes. A smaller leaf meets only the inside of the spline as pairs, where the law's potential is biased.
   static constexpr float kLeastRadiusInSpline = 0.6F;
-  // Outside the spline: the crude law's error over all sources, for the load of one over the leaf's squared radius.
-  static constexpr float kCrudeErrorAtRadius = 0.025F;
 
-  // Of the lean laws' potential, as measured in a leaf that holds parts of two compact clumps.
+  // Of the lean law's potential, as measured in a leaf that holds parts of two compact clumps.
   static constexpr float kBiasOfPotential = 0.07F;
 
   // Times the accuracy. See `are_small`.
-  static constexpr float kNotableError = 4, kLargeError = 16;
+  static constexpr float kNotableError = 2, kLargeError = 8;
 
   // A source's *tag* is its place in the queue, and these.
   static constexpr int32_t kPlaceBits = (1 << 27) - 1;
   static constexpr int32_t kHasCore = 1 << 27;  // See kMinMassForCore.
   static constexpr int32_t kIsWider = 1 << 28;  // In its softening.
-  static constexpr int32_t kIsOdd = 1 << 29;    // It cannot get a lean kernel.
+  static constexpr int32_t kIsOdd = 1 << 29;    // It cannot get the lean kernel.
   static constexpr int32_t kNoSource = INT32_MIN;
 
   struct LeafLists {
@@ -159,9 +150,9 @@ class LeafPacket {
     return is_clear;
   }
 
-  // The errors of the lean laws cancel where the sources lie all around, and so do their pulls. Those of a compact
-  // clump do not. So a law must not give much of the force on several particles, or nearly all of it on any, or much of
-  // any potential.
+  // The errors of the lean law cancel where the sources lie all around, and so do their pulls. Those of a compact
+  // clump do not. So the law must not give much of the force on several particles, or nearly all of it on any, or much
+  // of any potential.
   HWY_INLINE bool are_small(const Cell& leaf, const LeafPulls& errors, const LeafForces& forces) const {
     uint32_t notable = 0, large = 0;
     for (int first = 0; first < leaf.count; first += kWidth) {
@@ -183,7 +174,7 @@ class LeafPacket {
     std::vector<int32_t>& fast = columns_.lists[kFast];
     const int begin = used_[kFast];
     fast.resize(std::max<size_t>(fast.size(), begin + lists.tests));
-    for (const Kind kind : {kCrude, kFair, kFast}) {
+    for (const Kind kind : {kLean, kFast}) {
       for (const int32_t i : std::span<const int32_t>(list(lane, kind))) {
         if (sources_.cell[i] != &packet_.cell(lane)) fast[used_[kFast]++] = i;
       }
@@ -205,7 +196,7 @@ class LeafPacket {
   // Fills the columns from `first` on. `source_at(k)` gives a place in the queue, and the lanes that have that source.
   template <class SourceAt>
   HWY_INLINE void describe(int first, int count, const SourceAt& source_at) {
-    const float inverse_angle = 1 / rules_.lower.angle_for_particles, blur = 4 * kBlur * target_.radius * inverse_angle;
+    const float blur = 4 * kBlur * target_.radius;
     const float widest = kWidestLeanSource * target_.radius;
     const uint8_t own_class = target_.widest;
     const Cell* const* cells = sources_.cell;
@@ -223,7 +214,7 @@ class LeafPacket {
       x[k] = places[i][0];
       y[k] = places[i][1];
       z[k] = places[i][2];
-      reach[k] = cell.radius * inverse_angle + blur;
+      reach[k] = cell.radius + blur;
       error_size[k] = cell.error_size;
       mass[k] = cell.mass;
       loads[k] = load_of(cell);
@@ -240,7 +231,7 @@ class LeafPacket {
   }
 
   // With D the least distance to a particle, or the core's size if that is more, a source is accepted if
-  //   r_s < angle D   and   m spread_s^3 < share tolerance D^5.
+  //   m <r^3>_s < tolerance ((D^2 - r_s^2) / sharing)^(5/2).
   HWY_INLINE void choose_for(int lane, std::vector<const Cell*>& missing) {
     const Cell& leaf = packet_.cell(lane);
     LeafLists& lists = leaves_[lane];
@@ -274,6 +265,7 @@ class LeafPacket {
     const Floats error_factor =
         all(1 / rough_two_fifths_power(rules_.lower.octupole_share_for_particles * packet_.tolerance(lane)));
     const Floats least_mass = all(kMinMassForCore * packet_.cell(lane).heaviest);
+    const Floats per_radius = all(sharing_per_radius(packet_.cell(lane).radius));
     if (first > 0) first += kLanes;
     const float *x = columns_.place[0].data(), *y = columns_.place[1].data(), *z = columns_.place[2].data(),
                 *reach = columns_.reach.data(), *error_size = columns_.error_size.data(), *mass = columns_.mass.data(),
@@ -284,7 +276,8 @@ class LeafPacket {
     int size = 0;
     for (int k = first; k < first + count; k += kWidth) {
       const auto has = hn::TestBit(load(lanes + k), all_ints(1 << lane));
-      const Floats needed = hn::Max(load(reach + k) * load(reach + k), load(error_size + k) * error_factor);
+      const Floats radius = load(reach + k);
+      const Floats needed = fma(load(error_size + k) * error_factor, sharing(radius * per_radius), radius * radius);
       const Ints tag =
           load(tags + k) | hn::IfThenElseZero(hn::RebindMask(kInts, load(mass + k) > least_mass), all_ints(kHasCore));
       const Floats values[] = {load(x + k), load(y + k), load(z + k), needed, load(loads + k)};
@@ -308,7 +301,7 @@ class LeafPacket {
     }
     const float size2 = size_ * size_, tolerance = packet_.tolerance(lane);
     const Floats core = all(size2 * rules_.core * rules_.core), softened = all(rules_.plummer ? INFINITY : size2);
-    const Limits limits = limits_for(leaf, tolerance);
+    const Floats most_load = all(most_lean_load(leaf, tolerance));
     std::array<const int32_t*, NeighbourColumns::kSelected> from;
     DW_UNROLL for (size_t k = 0; k < from.size(); ++k) from[k] = columns_.selected[k].data();
     List lists[kFast], odd{columns_.odd.data(), 0};
@@ -331,15 +324,13 @@ class LeafPacket {
       const Mask exists = hn::Not(has(kNoSource));
       const Mask refused = hn::And(exists, hn::IfThenElse(has(kHasCore), hn::Max(nearest, core), nearest) <= column(3));
       const Mask accepted = hn::AndNot(refused, exists), inside = hn::Or(nearest < softened, has(kIsWider));
-      const Mask is_odd = hn::And(refused, hn::Or(hn::Or(has(kIsOdd), square == all(0)), loads >= all(limits.fair)));
-      const Mask is_lean = hn::AndNot(is_odd, refused), is_light = loads < all(limits.crude);
+      const Mask is_odd = hn::And(refused, hn::Or(hn::Or(has(kIsOdd), square == all(0)), loads >= most_load));
       const auto put = [&](List& list, Mask chosen) DW_STAGE {
         list.size += append(places, hn::RebindMask(kInts, chosen), list.items + list.size);
       };
       put(lists[kFar], hn::AndNot(inside, accepted));
       put(lists[kNear], hn::And(inside, accepted));
-      put(lists[kCrude], hn::And(is_light, is_lean));
-      put(lists[kFair], hn::AndNot(is_light, is_lean));
+      put(lists[kLean], hn::AndNot(is_odd, refused));
       put(odd, is_odd);
       close += hn::IfThenElseZero(hn::And(exists, hn::Or(square < all(1.01F * size2), has(kIsWider))), loads);
     }
@@ -348,22 +339,18 @@ class LeafPacket {
     return odd;
   }
 
-  // A source gets a law if its load is below this.
-  struct Limits {
-    float crude, fair;
-  };
-  HWY_INLINE Limits limits_for(const Cell& leaf, float tolerance) const {
-    if (!is_in_spline(leaf)) return {tolerance * leaf.radius * leaf.radius / kCrudeErrorAtRadius, INFINITY};
-    const float load = leaf.radius > kLeastRadiusInSpline * size_ ? tolerance * size_ * size_ : 0;
-    return {0, load / FairLaw::kErrorInSpline};
+  // A source gets the lean law if its load is below this.
+  HWY_INLINE float most_lean_load(const Cell& leaf, float tolerance) const {
+    if (!is_in_spline(leaf)) return INFINITY;
+    return leaf.radius > kLeastRadiusInSpline * size_ ? tolerance * size_ * size_ / LeanLaw::kErrorInSpline : 0;
   }
 
   HWY_INLINE void place_odd(int lane, int32_t i, std::vector<const Cell*>& missing) {
     const Cell &source = *sources_.cell[i], &leaf = packet_.cell(lane);
     LeafLists& lists = leaves_[lane];
     if (&source == &leaf) [[likely]] {
-      lists.self = is_in_spline(leaf) && load_of(leaf) < limits_for(leaf, packet_.tolerance(lane)).fair ? kFair : kFast;
-      if (lists.self == kFair) columns_.lists[kFair][lists.end[kFair]++] = i;
+      lists.self = is_in_spline(leaf) && load_of(leaf) < most_lean_load(leaf, packet_.tolerance(lane)) ? kLean : kFast;
+      if (lists.self == kLean) columns_.lists[kLean][lists.end[kLean]++] = i;
     } else if (!source.is_leaf) {
       sources_.open_list.items[sources_.open_list.size++] = i;
     } else if (source.leaf == nullptr) {
@@ -374,25 +361,24 @@ class LeafPacket {
   }
 
   HWY_NOINLINE void add_pairs_in_spline(int lane, LeafPulls& pulls) const {
-    LeanSum<FairLaw, true> sum(rules_, packet_.cell(lane), packet_.offset(lane));
+    LeanSum<true> sum(rules_, packet_.cell(lane), packet_.offset(lane));
     sum.add(
-        sources_, list(lane, kFair), [](const Cell&) { return 0.F; }, [](int32_t, uint32_t) {});
-    if (leaves_[lane].self == kFair) sum.forget_own_depths();
+        sources_, list(lane, kLean), [](const Cell&) { return 0.F; }, [](int32_t, uint32_t) {});
+    if (leaves_[lane].self == kLean) sum.forget_own_depths();
     sum.add_to(pulls);
   }
 
   // Outside the spline, the law's error for the nearest pair must be within the tolerance.
   // Lanes in which it is not are left to the fast kernel: the source joins `close`, with them as its mask.
-  template <class Law>
-  HWY_NOINLINE void add_pairs_outside(int lane, Kind kind, List& close, LeafPulls& pulls) const {
+  HWY_NOINLINE void add_pairs_outside(int lane, List& close, LeafPulls& pulls) const {
     const Cell& leaf = packet_.cell(lane);
     // Nearer than 1/64 of the radius, the rounding of the squared distance would show.
     const float least = std::max(rules_.plummer ? 0 : size_, leaf.radius / 64);
     const float floor = std::max(least * least, clear_of_blur((1 + kWidestLeanSource) * target_.radius));
-    const float square_per_load = Law::kErrorOutside / packet_.tolerance(lane);
-    LeanSum<Law, false> sum(rules_, leaf, packet_.offset(lane));
+    const float square_per_load = LeanLaw::kErrorOutside / packet_.tolerance(lane);
+    LeanSum<false> sum(rules_, leaf, packet_.offset(lane));
     sum.add(
-        sources_, list(lane, kind),
+        sources_, list(lane, kLean),
         [=](const Cell& source) { return std::max(floor, load_of(source) * square_per_load); },
         [&](int32_t i, uint32_t lanes) DW_STAGE {
           close.items[close.size++] = i;

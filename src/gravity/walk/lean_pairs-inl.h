@@ -1,5 +1,5 @@
-// The pair kernels of large runs from physics version 13 on, for sources whose single pulls are far below the field.
-// They have as few operations as we know of: see journal/decisions/a-leaner-force-pass.md.
+// The pair kernel of large runs from physics version 13 on, for sources whose single pulls are far below the field.
+// It has as few operations as we know of: see journal/decisions/a-leaner-force-pass.md.
 //
 // With o a target and s a source, both from the centre of the target's leaf, the squared distance is
 // o.o + s.s - 2 o.s, which takes four operations. With w = 1 / distance^3, the pull is o sum(w m) - sum(w m s). So a
@@ -17,28 +17,15 @@
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
 
-// A *law* turns a squared distance x into a depth, which stands for x^(-1/2), and a weight, which stands for x^(-3/2).
-// Each lacks a constant factor, which makes its mean error zero over any octave of distances. Inside the spline the
-// fair law is given a larger x, and the *overlap* times kDeepening makes up for the potential on average. Those
-// constants were fitted together with the law's own errors, for a spline whose reach is kReach.
+// Turns a squared distance x into a depth, which stands for x^(-1/2), and a weight, which stands for x^(-3/2). Each
+// lacks a constant factor, which makes its mean error zero over any octave of distances. Inside the spline the law is
+// given a larger x, and the *overlap* times kDeepening makes up for the potential on average. Those constants were
+// fitted together with the law's own errors, for a spline whose reach is kReach.
 //
-// A law's error is taken to be a source's *load* over a squared distance, times kErrorInSpline for the spline's reach,
-// or kErrorOutside for the nearest pair. If all pairs have about one distance, it may be its *bias* times their pull.
-
-// Both come from the bits of x alone, which are about its logarithm. The force is good to 3% rms. It is not for
-// the spline, which often holds many sources at one distance.
-struct CrudeLaw {
-  static constexpr float kDepthUnit = 1.148559F * 0x1p-64F, kWeightUnit = 1.103462F * 0x1p63F;
-  static constexpr float kErrorOutside = 1e-3F, kBiasOutside = 0.03F;
-
-  static HWY_INLINE Floats depth(Floats square) { return guess_inverse_root<0x7f1b65aa>(square); }
-  static HWY_INLINE Floats weight(Floats square, Floats depth) {
-    return hn::BitCast(kFloats, hn::BitCast(kInts, depth) - hn::BitCast(kInts, square));
-  }
-};
-
-// The force is good to 0.2% rms, and to 0.9% at worst inside the spline.
-struct FairLaw {
+// The force is good to 0.2% rms, and to 0.9% at worst inside the spline. The error is taken to be a source's *load*
+// over a squared distance, times kErrorInSpline for the spline's reach, or kErrorOutside for the nearest pair. If all
+// pairs have about one distance, it may be the *bias* times their pull.
+struct LeanLaw {
   static constexpr float kDepthUnit = 1.120011F, kWeightUnit = -2.608215F;
   static constexpr float kReach = 1.223398F, kDeepening = 0.298785F;
   static constexpr float kErrorInSpline = 5e-4F, kErrorOutside = 2e-4F, kBiasInSpline = 0.012F, kBiasOutside = 6e-3F;
@@ -81,15 +68,13 @@ struct alignas(64) StagedLeaf {
 using LeafPulls = std::array<Pull, kLanes / kWidth>;
 
 // Sums the pulls of whole leaves on one leaf. Without `kInSpline` the law is Newton's or Plummer's.
-template <class Law, bool kInSpline>
+template <bool kInSpline>
 class LeanSum {
-  static_assert(!kInSpline || std::is_same_v<Law, FairLaw>);
-
  public:
   // `centre` is that of the target, in the frame of the sources.
   HWY_INLINE LeanSum(const Rules& rules, const Cell& target, const Float3& centre) : target_(target) {
     const float size = rules.kernel_size[target.widest];
-    scale_ = kInSpline ? FairLaw::kReach / size : 1 / std::max(size, target.radius);
+    scale_ = kInSpline ? LeanLaw::kReach / size : 1 / std::max(size, target.radius);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) shift_[axis] = -centre[axis] * scale_;
     const float plummer_length = rules.plummer ? size * scale_ : 0;
     DW_UNROLL for (int part = 0; part < kParts; ++part) {
@@ -127,7 +112,7 @@ class LeanSum {
   // The leaf must have been one of its own sources. Takes out what each particle has added to its own potential.
   HWY_INLINE void forget_own_depths() {
     Floats overlap;
-    const Floats depth = Law::depth(FairLaw::soften(all(0), overlap));
+    const Floats depth = LeanLaw::depth(LeanLaw::soften(all(0), overlap));
     DW_UNROLL for (int lane = 0; lane < kLanes; lane += kWidth) {
       const Floats deepening = hn::IfThenElseZero(mask_of(kSampled >> lane), overlap * all(target_.mass * kDeepening));
       parts_[lane / kWidth].depth -= fma(depth, load(&target_.leaf->mass[lane]), deepening);
@@ -137,10 +122,11 @@ class LeanSum {
   HWY_INLINE void add_to(LeafPulls& pulls) const {
     DW_UNROLL for (int part = 0; part < kParts; ++part) {
       const Part& sums = parts_[part];
-      pulls[part].psi = fma(sums.depth * all(Law::kDepthUnit), scale_, pulls[part].psi);
+      pulls[part].psi = fma(sums.depth * all(LeanLaw::kDepthUnit), scale_, pulls[part].psi);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
         const Floats inward = fma(sums.slope[axis], sums.weight * all(0.5F), sums.moment[axis]);
-        pulls[part].outward[axis] = fma(inward * all(-Law::kWeightUnit), scale_ * scale_, pulls[part].outward[axis]);
+        pulls[part].outward[axis] =
+            fma(inward * all(-LeanLaw::kWeightUnit), scale_ * scale_, pulls[part].outward[axis]);
       }
     }
   }
@@ -149,7 +135,7 @@ class LeanSum {
   static constexpr int kParts = kLanes / kWidth;
   // The overlap only corrects the potential, so every fourth particle stands for four. A leaf's order is random.
   static constexpr uint32_t kSampled = 0x1111;
-  static constexpr float kDeepening = FairLaw::kDeepening / std::popcount(kSampled) / FairLaw::kDepthUnit;
+  static constexpr float kDeepening = LeanLaw::kDeepening / std::popcount(kSampled) / LeanLaw::kDepthUnit;
 
   // One vector of targets, and its sums.
   struct Part {
@@ -173,18 +159,18 @@ class LeanSum {
         [&](int j) DW_STAGE {
           if constexpr (kInSpline) {
             Floats overlap;
-            square[j] = FairLaw::soften(square[j], overlap);
+            square[j] = LeanLaw::soften(square[j], overlap);
             if (kSampled >> j & 1) overlaps = j == 0 ? overlap : overlaps + overlap;
             compute_now(overlaps);
           } else {
             nearest = j == 0 ? square[j] : hn::Min(nearest, square[j]);
             compute_now(nearest);
           }
-          depth[j] = Law::depth(square[j]);
+          depth[j] = LeanLaw::depth(square[j]);
           compute_now(depth[j]);
         },
         [&](int j) DW_STAGE {
-          weight[j] = Law::weight(square[j], depth[j]);
+          weight[j] = LeanLaw::weight(square[j], depth[j]);
           depths = fma(depth[j], leaf.mass[j], depths);
           compute_now(depths, weight[j]);
         },

@@ -1,6 +1,6 @@
 // Pair kernels for a source leaf whose single pulls are far below the field, so that each may err by a percent.
 // Multiplications limit a kernel's speed. These need 11 or 13 for a pair, where the fast kernel needs 13 or 22.
-// Only physics versions 10 and 11 have them. Later ones have those of lean_pairs-inl.h.
+// Only physics versions 10 to 12 have them. Later ones have that of lean_pairs-inl.h.
 #if defined(DRIFTWELL_GRAVITY_ROUGH_PAIRS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DRIFTWELL_GRAVITY_ROUGH_PAIRS_INL_H
 #undef DRIFTWELL_GRAVITY_ROUGH_PAIRS_INL_H

@@ -221,6 +221,9 @@ HWY_INLINE Floats inner_pulls_of(const Rules& rules, const Cell& source, Floats 
   return times_inverse_root_cubed(hn::Sqrt(square) * all(source.mass * kInverseRootCubedUnit), softened);
 }
 
+// See kRatioOfSharedErrors.
+HWY_INLINE Floats sharing(Floats unlimited) { return hn::Min(hn::Max(unlimited, all(1)), all(kMostForSharedErrors)); }
+
 // The softened core of a source counts only if it outweighs the target's heaviest particle this many times. Otherwise
 // it might be mostly that particle, whose potential would then drown in its own.
 constexpr float kMinMassForCore = 4;

@@ -61,7 +61,8 @@ struct Unsettled {
 };
 
 struct JobResult {
-  std::vector<Job> spawned;  // A job above the buckets does one packet, and leaves a job for each lane.
+  // A job above the buckets does one packet, and leaves a job for each lane. A costly one leaves a part of its bucket.
+  std::vector<Job> spawned;
   std::vector<StalledJob> stalled;
   std::vector<Refinement> refinements;
   std::vector<Unsettled> unsettled;
@@ -109,13 +110,13 @@ struct NeighbourColumns {
   static constexpr size_t kSelected = 6;
 
   std::array<std::vector<float>, 3> place;
-  std::vector<float> reach;  // The distance from which the angle is small enough.
+  std::vector<float> reach;  // The source's radius, or more where it must be kept farther off.
   std::vector<float> error_size, mass, load;
   std::vector<int32_t> tag, lanes;
   std::array<std::vector<int32_t>, kSelected>
       selected;  // For one leaf: the place, the squared distance needed, the load and the tag.
   std::vector<int32_t> odd;
-  std::array<std::vector<int32_t>, 5> lists;  // Of places in the queue, for one leaf after another.
+  std::array<std::vector<int32_t>, 4> lists;  // Of places in the queue, for one leaf after another.
 
   void resize(size_t size) {
     for (auto* column : {&place[0], &place[1], &place[2], &reach, &error_size, &mass, &load}) column->resize(size);

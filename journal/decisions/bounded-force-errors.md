@@ -1,0 +1,52 @@
+# Bounded force errors
+
+**The problem.** Thin discs, shells, compact clumps and then [satellites](../bugs/closed/satellites-missed-the-accuracy.md) each missed `--accuracy`. Each time a constant was fitted to the inputs at hand, and the next tester broke it.
+The test for accepting a cell was an estimate, which a cell with the wrong contents could exceed a hundredfold. And nothing allowed for an error that all particles of a compact system share.
+
+**The choice.** Physics version 13 accepts a cell by [a bound](../../docs/internals/gravity.md#the-walk) that holds for any masses within its radius. It needs only the radius and the rms radius, so cells and their form on the wire are as they were.
+
+## The bound
+
+Salmon and Warren (1994) bound the error of a quadrupole by 4 m ⟨|x|³⟩ / (D³ (D − r)²). We use ⟨|x|³⟩ ≤ r ρ², and write g² = D² − r² for the distance. The ratio of their expression to m r ρ² / g⁵ is then at most 4 (1 + θ)^2.5 (1 − θ)^0.5, which never passes 8.3.
+For the end of the local expansion the like factor is (1 + θ)³ (1 − θ), which never passes 1.7. Neither needs a square root, and the fixed angle is not needed any more.
+
+No derivative of the softened force exceeds Newton's at 0.63 of the spline's reach, so that distance takes the place of any smaller one. The walk before had fitted 0.58.
+
+These fitted parts are gone: three angles, the weight of small sources, four weights for flat cells and flat buckets, the extra tolerance of sparse leaves, a second set of criteria for large runs, and the crude pair law.
+
+## What is still measured
+
+A bound of each error is no useful bound of their sum, since a particle has a few hundred, which mostly cancel. So the size of the tolerance is still a measured number, and so are its shares for large targets and for shared errors.
+What has changed is that no single interaction can be far above its tolerance. So the hardest input is now one in which *every* cell is as lopsided as the bound allows, and the errors line up. That is a lattice of tiny clumps, whose cells hold parts of several.
+
+We chose the numbers on 100 inputs: 16 drawn scenes, and 84 that were made to be hard. Those were 24 dwarfs, 8 swarms of satellites, 20 sets of clumps, and shells, sheets, rings and discs.
+Errors are the greatest share of a limit in any of them, with the rounding of the kicks, which alone takes 0.3 of the median's. Work is the walk's count for each particle of a merger of two million.
+
+| Test for a cell | Inputs over a limit | Worst median | Worst 99% | Work |
+|---|---|---|---|---|
+| Version 12 | 10 | 3.15 | 2.09 | 253 |
+| The leaner walk as it was fitted, on the first 85 inputs | 6 | 1.49 | 1.39 | 192 |
+| The bounds, with a tolerance of 2.5e-3 (chosen) | 0 | 0.74 | 0.74 | 275 |
+| With 1.2e-3, on the lattices alone | 0 | 0.55 | 0.52 | |
+
+Each part was also varied by itself, on the first 85 inputs and about nearby values.
+
+| Change | Effect |
+|---|---|
+| Half of the gap's convergence term | 16% less work, and the worst 99% rises from 0.58 to 0.87 |
+| No tighter octupole for compact targets | 6% less work in the merger and 20% less over all inputs, and the worst median rises from 0.59 to 0.80 |
+| The whole tolerance for lanes above the leaves, in place of 0.6 | 2% less work, and the worst 99% rises from 0.58 to 0.77 |
+| Fixed angles beside the bounds | No change, so they went |
+| Weights for flat cells and buckets | About what the same work buys through the tolerance, so they went |
+| No allowance for pulls that cancel | 5% less work, and the worst 99% rises from 0.58 to 0.83 |
+
+## Options that were not built
+
+- **A run that measures its own error.** A tolerance that is kept with the run changes the log, the snapshots and every replay. A probe in each bucket needs no state, but costs about a tenth by itself, opens remote cells that no server can foresee, and its 16 particles cannot see a 99th percentile. The bounds cost less than that.
+- **True octupoles in the cells.** They would tell a lopsided cell from an even one, for which the bound is about four times too high. That is the way to win back the work. It needs seven more numbers in a cell that has no room, and on the wire.
+- **A tolerance by a lane's share of all particles,** which the tester proposed. A compact dwarf is divided into many small lanes, which each accept the same cell with the same error. The ratio of the radii sees that, and the share does not.
+
+## Wrong guesses
+
+- The lattices of clumps seemed not to follow the tolerance, so we blamed the fast pair kernel, whose fit is off by 5e-4 at small distances. A fit with ten terms, good to 9e-5, changed no error by over 1% of a limit. Two changes of the tolerance had cancelled. Five inputs that were made for that fault did not show it either, so the finer kernel went.
+- The forecast of remote cells first sent 80% more bytes than version 12, and needed half as many messages again. It used one tolerance for a bucket, its lanes and its leaves. With one for each, it is 23% more bytes.
