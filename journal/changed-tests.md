@@ -741,3 +741,14 @@ Review: pending
 - Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
 
 Review: pending.
+
+## Tests that follow physics version 13
+
+[Version 13 bounds its errors](decisions/bounded-force-errors.md), in small runs too. No release has had it.
+
+- `test_large_runs_keep_their_bits` held a digest for version 12 that the unreleased walk had made. It now holds the one that release 0.8 gives for the same command.
+- `test_a_new_run_gets_the_newest_version_unless_it_asks_for_another` demanded that a new small run has the bits of version 10. It now demands those of version 13, and that version 12 has those of version 10.
+- `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, in the commit of the product's change. The others are as they were.
+- The recorded counts rise. The work of a step goes from 257 to 381, where release 0.8 had 357. A small pool's bytes go from 25.5 to 28.9 a particle, where release 0.8 had 25.7. That is the price of the accuracy.
+
+Review: pending.

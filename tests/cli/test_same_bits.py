@@ -27,9 +27,10 @@ def test_any_number_of_threads(evolve):
 @pytest.mark.parametrize("version, seed, steps, digest", [(9, 3, 2, "bb0904d59f7933b64cacb6d937b781aa"),
                                                           (10, 1, 1, "caaa76a42147cc62bbd322f41faff754"),
                                                           (11, 2, 1, "e6747248338d240b4cd811b2cad0d9fa"),
-                                                          (12, 4, 2, "d99d3ed2e24ad9d3fed6c4fd3c84445b")])
+                                                          (12, 4, 2, "390ae7423abc14d34c5bf8fab98da876")])
 def test_large_runs_keep_their_bits(evolve, version, seed, steps, digest):
-    """From 200,000 particles on, version 10 takes shortcuts. The digest of version 9 is from release 0.5."""
+    """From 200,000 particles on, version 10 takes shortcuts. The digest of version 9 is from release 0.5, and
+    that of version 12 from release 0.8."""
     flags = "--softening", 0.3, "--physics-version", version
     assert evolve(f"merger:n=2.1e5,seed={seed}", steps, *flags).digests[-1] == digest
 

@@ -28,8 +28,10 @@ def old_digests(tmp_path):
 
 def test_a_new_run_gets_the_newest_version_unless_it_asks_for_another(old_digests):
     assert evolve_digests(IC, 40, "--physics-version", 4) == old_digests
-    of_version = {version: evolve_digests(IC, 10, "--dt", 0.003, "--physics-version", version) for version in (4, 5, 8, 9, 10)}
-    assert evolve_digests(IC, 10, "--dt", 0.003) == of_version[10] != of_version[9] != of_version[8] == of_version[5] != of_version[4]
+    of_version = {version: evolve_digests(IC, 10, "--dt", 0.003, "--physics-version", version)
+                  for version in (4, 5, 8, 9, 10, 12, 13)}
+    assert evolve_digests(IC, 10, "--dt", 0.003) == of_version[13] != of_version[12]
+    assert of_version[12] == of_version[10] != of_version[9] != of_version[8] == of_version[5] != of_version[4]
     refused = driftwell("evolve", "--ic", IC, "--steps", 1, "--out", "/dev/null", "--physics-version", 3, check=False)
     assert refused.returncode == 2 and "--physics-version" in refused.stderr
 
