@@ -7,10 +7,10 @@ The test for accepting a cell was an estimate, which a cell with the wrong conte
 
 ## The bound
 
-Salmon and Warren (1994) bound the error of a quadrupole by 4 m ⟨|x|³⟩ / (D³ (D − r)²). We use ⟨|x|³⟩ ≤ r ρ², and write g² = D² − r² for the distance. The ratio of their expression to m r ρ² / g⁵ is then at most 4 (1 + θ)^2.5 (1 − θ)^0.5, which never passes 8.3.
+The terms beyond the quadrupole sum to at most 4 m ⟨|x|³⟩ / (D³ (D − r)²). We use ⟨|x|³⟩ ≤ r ρ², and write g² = D² − r² for the distance. The ratio of that expression to m r ρ² / g⁵ is then at most 4 (1 + θ)^2.5 (1 − θ)^0.5, which never passes 8.3.
 For the end of the local expansion the like factor is (1 + θ)³ (1 − θ), which never passes 1.7. Neither needs a square root, and the fixed angle is not needed any more.
 
-No derivative of the softened force exceeds Newton's at 0.63 of the spline's reach, so that distance takes the place of any smaller one. The walk before had fitted 0.58.
+Neither the third nor the fourth derivative of the softened force exceeds Newton's at 0.63 of the spline's reach, so that distance takes the place of any smaller one. The walk before had fitted 0.58.
 
 These fitted parts are gone: three angles, the weight of small sources, four weights for flat cells and flat buckets, the extra tolerance of sparse leaves, a second set of criteria for large runs, and the crude pair law.
 
