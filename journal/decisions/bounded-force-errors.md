@@ -19,17 +19,17 @@ These fitted parts are gone: three angles, the weight of small sources, four wei
 A bound of each error is no useful bound of their sum, since a particle has a few hundred, which mostly cancel. So the size of the tolerance is still a measured number, and so are its shares for large targets and for shared errors.
 What has changed is that no single interaction can be far above its tolerance. So the hardest input is now one in which *every* cell is as lopsided as the bound allows, and the errors line up. That is a lattice of tiny clumps, whose cells hold parts of several.
 
-We chose the numbers on 100 inputs: 16 drawn scenes, and 84 that were made to be hard. Those were 24 dwarfs, 8 swarms of satellites, 20 sets of clumps, and shells, sheets, rings and discs.
+We chose the numbers on 94 inputs: 16 drawn scenes, and 78 that were made to be hard. Those were 24 dwarfs, 8 swarms of satellites, 20 sets of clumps, and shells, sheets, rings and discs.
 Errors are the greatest share of a limit in any of them, with the rounding of the kicks, which alone takes 0.3 of the median's. Work is the walk's count for each particle of a merger of two million.
 
 | Test for a cell | Inputs over a limit | Worst median | Worst 99% | Work |
 |---|---|---|---|---|
 | Version 12 | 10 | 3.15 | 2.09 | 253 |
-| The leaner walk as it was fitted, on the first 85 inputs | 6 | 1.49 | 1.39 | 192 |
+| The leaner walk as it was fitted, on the first 79 inputs | 6 | 1.49 | 1.39 | 192 |
 | The bounds, with a tolerance of 2.5e-3 (chosen) | 0 | 0.74 | 0.74 | 275 |
 | With 1.2e-3, on the lattices alone | 0 | 0.55 | 0.52 | |
 
-Each part was also varied by itself, on the first 85 inputs and about nearby values.
+Each part was also varied by itself, on the first 79 inputs and about nearby values.
 
 | Change | Effect |
 |---|---|
