@@ -47,6 +47,7 @@ Overlay::Overlay(Clock& clock, Network& network, OverlayOptions options)
     network_.on_packet(lane, [this, lane](ServerId hop, const Packet& packet) { receive(hop, lane, packet); });
   }
   network_.on_hangup([this](ServerId peer) {
+    if (is_reached_only_through_others(peer)) return;
     health_.take_hangup(peer);
     for (const auto& handler : hangup_handlers_) handler(peer);
   });
@@ -285,6 +286,14 @@ bool Overlay::is_broken(ServerId server) const {
 
 // A link that has never worked is probably barred by firewalls at both ends, and will stay so.
 bool Overlay::is_closed(ServerId server) const { return is_broken(server) && links_.at(server).heard == Instant{}; }
+
+// A firewall may refuse calls just as a machine does on which nothing listens. So a refusal says nothing about a peer
+// that is heard although no direct link to it works. If such a peer dies, its silence shows that.
+bool Overlay::is_reached_only_through_others(ServerId server) const {
+  const auto link = links_.find(server);
+  const bool has_worked = link != links_.end() && link->second.heard != Instant{};
+  return detours_.contains(server) || (!has_worked && has_return_route(server));
+}
 
 std::vector<ServerId> Overlay::broken_links(Duration silence) const {
   const Instant now = std::min(clock_.now(), last_tick_ + 2 * kTick);

@@ -171,6 +171,7 @@ class Overlay {
   ServerId dial(ServerId to, bool awaits_answer);
   bool is_broken(ServerId server) const;
   bool is_closed(ServerId server) const;
+  bool is_reached_only_through_others(ServerId server) const;
   bool can_forward(ServerId server) const;
   ServerId gateway_into(size_t group) const;
   ServerId usual_hop(ServerId to, ServerId forwarded_from) const;

@@ -110,6 +110,21 @@ TEST(Overlay, AServerKnowsWhichOfItsLinksAreBroken) {
   EXPECT_TRUE(overlay.broken_links(3s).empty());
 }
 
+TEST(Overlay, ARefusedCallEndsOnlyAPeerThatIsNotReachedThroughOthers) {
+  TestPool pool({1, 1, 1});
+  pool.cut(1, 3);
+  std::vector<ServerId> gone;
+  pool[1].overlay.on_hangup([&](ServerId peer) { gone.push_back(peer); });
+  send_datagram(pool, 1, 3, share("x"), {.awaits_answer = true});
+  pool.run(2s);
+  ASSERT_EQ(legs(pool, 1, 3), 2U);
+
+  pool.refuse_call(1, 3);
+  pool.refuse_call(1, 2);
+  EXPECT_EQ(gone, std::vector<ServerId>{2});
+  EXPECT_FALSE(pool[1].overlay.health().is_suspect(3));
+}
+
 TEST(Overlay, LabsThatCannotCallEachOtherKeepDetoursAndReportNoFault) {
   for (const size_t count : {5, 10}) {  // One group, and ten.
     TestPool pool(labs(count, count));

@@ -53,6 +53,7 @@ class TestPool : public Clock {
     }
   }
 
+  void refuse_call(ServerId from, ServerId to) { ports_.at(from).hangup(to); }
   void cut(ServerId a, ServerId b) { dead_links.insert({{a, b}, {b, a}}); }
 
   std::vector<ServerId> active;
@@ -75,7 +76,7 @@ class TestPool : public Clock {
     void on_packet(Lane lane, std::function<void(ServerId, Packet)> handler) override {
       handlers[static_cast<size_t>(lane)] = std::move(handler);
     }
-    void on_hangup(std::function<void(ServerId)>) override {}
+    void on_hangup(std::function<void(ServerId)> handler) override { hangup = std::move(handler); }
     uint64_t bytes_sent() const override { return 0; }
     std::map<ServerId, Duration> expected_stalls() const override { return pool.expected_stalls; }
     bool has_delivered(ServerId peer) const override { return pool.delivered.contains(peer); }
@@ -83,6 +84,7 @@ class TestPool : public Clock {
     TestPool& pool;
     ServerId self;
     std::array<std::function<void(ServerId, Packet)>, kLanes> handlers;
+    std::function<void(ServerId)> hangup;
     Endpoint endpoint;
   };
 

@@ -1,6 +1,7 @@
 #include "platform/posix_disk.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -18,10 +19,17 @@ constexpr size_t kStagingBytes = 1 << 20;
 
 constexpr const char* kSpareFile = "spare-room";
 
+constexpr const char* kProbeFile = "quota-probe";
+
+constexpr std::chrono::seconds kProbeQuotaEvery(30);
+constexpr uint64_t kQuotaOverProbedPart = 8;
+
 constexpr uint64_t kCapacityOverEmptyPart = 10;  // Cache files leave that part empty.
 
+bool is_full() { return errno == ENOSPC || errno == EDQUOT; }
+
 [[noreturn]] void fail(const char* action, const std::filesystem::path& path) {
-  if (errno == ENOSPC || errno == EDQUOT) throw DiskFullError("the disk is full: cannot {} {}", action, path.string());
+  if (is_full()) throw DiskFullError("the disk is full: cannot {} {}", action, path.string());
   throw DiskError("cannot {} {}: {}", action, path.string(), std::strerror(errno));
 }
 
@@ -90,6 +98,7 @@ class PosixDisk::File final : public Disk::Appender {
     size_t total = 0;
     for (const ByteView part : parts) total += part.size();
     const uint64_t start = end_;
+    claimed_end_ = start + padded(total);
     if (const std::string name = path_.filename(); is_cache_file(name)) {
       disk_.claim_for_cache(name, padded(total));
       write_parts(parts);
@@ -141,15 +150,17 @@ class PosixDisk::File final : public Disk::Appender {
     uint64_t to_release = blocks.size();
     for (size_t done = 0; done < blocks.size();) {
       const ssize_t count = disk_.operate([&] {
+        const std::shared_lock no_probe(disk_.probe_mutex_);
         return ::pwrite(file_.get(), blocks.data() + done, blocks.size() - done, static_cast<off_t>(end_ + done));
       });
+      if (count < 0 && errno == EDQUOT) disk_.note_quota(claimed_end_ - end_ - done);
       if (count >= 0) {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
         ::fcntl(file_.get(), F_SETFL, 0);  // Some file systems accept the flag, and then refuse the write.
-      } else if (errno == ENOSPC && disk_.evict_one()) {
+      } else if (is_full() && disk_.evict_one()) {
         continue;
-      } else if (errno != EINTR && !(errno == ENOSPC && may_use_spare_room_ &&
+      } else if (errno != EINTR && !(is_full() && may_use_spare_room_ &&
                                      disk_.release_spare_room(std::exchange(to_release, 2 * to_release)))) {
         fail("write", path_);
       }
@@ -162,6 +173,7 @@ class PosixDisk::File final : public Disk::Appender {
   std::filesystem::path path_;
   Descriptor file_;
   uint64_t end_ = 0;
+  uint64_t claimed_end_ = 0;  // Of the append under way, which the disk already counts.
   bool direct_ = false;
   bool may_use_spare_room_ = false;
   bool named_ = false;  // Whether the folder's entry is durable.
@@ -181,7 +193,7 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
   if (!directory_) fail("open", folder_);
   // The last process may have died between a write and its sync, and this one will count on all that it finds.
   for (const std::string& name : list()) {
-    if (name == kSpareFile) continue;
+    if (name == kSpareFile || name == kProbeFile) continue;
     if (is_cache_file(name)) {
       cached_bytes_ += cache_files_[name] = size(name).value_or(0);
       continue;
@@ -262,9 +274,45 @@ void PosixDisk::keep_spare_room() {
 void PosixDisk::measure_free_space() {
   struct statvfs status {};
   if (::fstatvfs(directory_.get(), &status) != 0) return;
-  free_bytes_ = uint64_t{status.f_bavail} * status.f_frsize;
+  const uint64_t in_file_system = uint64_t{status.f_bavail} * status.f_frsize;
+  if (left_of_quota() < in_file_system) probe_quota();
+  free_bytes_ = std::min(in_file_system, left_of_quota());
   if (free_bytes_ >= 4 * kSpareBytes) grow_spare_room(free_bytes_ - 3 * kSpareBytes);
   if (wants_spare_room_) shrink_cache();  // Otherwise this may be a program that only reads a server's folder.
+}
+
+uint64_t PosixDisk::occupied_bytes() const { return space().used + cached_bytes_ + spare_bytes_; }
+
+uint64_t PosixDisk::left_of_quota() const {
+  const uint64_t quota = quota_bytes_;
+  return quota - std::min(quota, occupied_bytes());
+}
+
+void PosixDisk::note_quota(uint64_t unwritten_bytes) {
+  const uint64_t occupied = occupied_bytes();
+  if (quota_bytes_.exchange(occupied - std::min(occupied, unwritten_bytes)) == UINT64_MAX)
+    spdlog::warn("A quota leaves {} only about {} MB. A --disk within that spares the pool the surprise",
+                 folder_.string(), quota_bytes_ / 1'000'000);
+  next_probe_ = std::chrono::steady_clock::now() + kProbeQuotaEvery;
+  free_bytes_ = 0;
+  errno = EDQUOT;
+}
+
+// The quota may have been raised, or the user's other files removed. A probe may take all that is left, so no write
+// goes on meanwhile.
+void PosixDisk::probe_quota() {
+  const auto now = std::chrono::steady_clock::now();
+  if (!wants_spare_room_ || now < next_probe_.load()) return;
+  const std::unique_lock no_writes(probe_mutex_, std::try_to_lock);
+  if (!no_writes) return;
+  next_probe_ = now + kProbeQuotaEvery;
+  const uint64_t more = std::max(quota_bytes_ / kQuotaOverProbedPart, kSpareBytes);
+  const Descriptor file(::open((folder_ / kProbeFile).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (file && ::fallocate(file.get(), 0, 0, static_cast<off_t>(left_of_quota() + more)) == 0) {
+    quota_bytes_ += more;
+    next_probe_ = now;
+  }
+  ::unlink((folder_ / kProbeFile).c_str());
 }
 
 void PosixDisk::grow_spare_room(uint64_t bytes) {

@@ -4,10 +4,12 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <mutex>
 #include <set>
+#include <shared_mutex>
 
 #include "env/disk.h"
 #include "platform/files.h"
@@ -59,6 +61,11 @@ class PosixDisk final : public Disk {
   void remove_cache_file(const std::string& name);
   // Asks the file system how much is free. Blocks.
   void measure_free_space();
+  // The file system's figures leave out a user's quota, so that is learnt from the write that meets it.
+  void note_quota(uint64_t unwritten_bytes);
+  void probe_quota();
+  uint64_t occupied_bytes() const;
+  uint64_t left_of_quota() const;
   void grow_spare_room(uint64_t bytes);
   // Takes the present size of a file that may use the spare room.
   void note_user_of_spare_room(const std::string& name, uint64_t bytes);
@@ -72,6 +79,9 @@ class PosixDisk final : public Disk {
   std::atomic<int64_t> used_ = 0;
   std::atomic<uint64_t> written_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;
+  std::atomic<uint64_t> quota_bytes_ = UINT64_MAX;  // What `occupied_bytes` can reach.
+  std::atomic<std::chrono::steady_clock::time_point> next_probe_{};
+  std::shared_mutex probe_mutex_;  // Writes share it.
   std::atomic<bool> wants_spare_room_ = false;
   std::mutex spare_mutex_;  // Held while the spare file's size changes.
   std::atomic<uint64_t> spare_bytes_ = 0;
