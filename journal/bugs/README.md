@@ -11,6 +11,7 @@ The entries are in `closed/`. [The open bugs](open/README.md) have an index of t
 
 Many of these mended a forecast of the pool's bytes, which [slots and leases](../decisions/slots-and-leases.md) have replaced.
 
+- [A disk quota stopped the pool](closed/quota-stopped-the-pool.md)
 - [Interrupted uploads took room for a day, and were not counted](closed/abandoned-uploads.md)
 - [Servers that were away for seconds cost kept steps](closed/absent-servers-cost-kept-steps.md)
 - [A run that `submit` accepted stood still for good](closed/accepted-run-never-ends.md)
@@ -242,6 +243,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replacing and recovering runs
 
+- [A replacement that never took place deleted an older run for good](closed/withdrawn-replacement-deleted-an-older-run.md)
 - [`run --dir --run ID` brought a replaced run back over a third run's name](closed/local-recovery-took-a-name.md)
 - [A branch with another time step ended at another time than its parent](closed/branch-missed-its-parents-end.md)
 - [A branch got its grandparent's physics](closed/branch-got-its-grandparents-physics.md)
@@ -262,6 +264,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Stopped folders and local runs
 
+- [After a local resume, revoking a former server marked no step](closed/local-resume-forgot-its-former-servers.md)
 - [`accept-loss` did not let older folders go on](closed/accept-loss-did-not-suffice.md)
 - [A command for the copy of a run's folder reached the original](closed/command-for-a-copy.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](closed/copy-emptied-the-original.md)
@@ -374,6 +377,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [A firewall that rejects calls had sound servers expelled](closed/rejecting-firewall-expelled-servers.md)
 - [An old CPU had to compute when only its disk was needed](closed/old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](closed/blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](closed/call-dials-a-dead-link.md)

@@ -20,6 +20,7 @@
 #include "cli/suite.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/retention/admission.h"
 #include "cluster/retention/storage_params.h"
 #include "formats/unit_choice.h"
 #include "query/records.h"
@@ -234,6 +235,23 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
   return {run.id(), notes};
 }
 
+// The runs that `old` has replaced go once it has been replaced itself, unless the new run cannot do without their
+// room.
+AddedRun replace_run(RemotePool& pool, const RunList& runs, const ListedRun& old, const Options& options) {
+  const std::vector<RunId> superseded = runs_superseded_by(pool, old);
+  std::optional<AddedRun> run;
+  try {
+    run = add_run(pool, runs, &old, 0, options);
+  } catch (const InputError& refusal) {
+    if (superseded.empty() || std::string_view(refusal.what()).find(kOfDiskSpace) == std::string_view::npos) throw;
+    spdlog::warn("the new run needs the room of the run that {} has replaced, which then cannot come back", old.name);
+  }
+  const bool may_delete = !run || (!superseded.empty() && await_replacement(pool, old.id, run->id));
+  if (!run) run = add_run(pool, runs, &old, old.id, options);
+  if (may_delete) delete_superseded_runs(pool, superseded, old.id);
+  return *run;
+}
+
 void print_added(const AddedRun& run, const std::string& name) {
   Json line{{"id", run_id_text(run.id)}, {"name", name}};
   if (!run.notes.empty()) line["notes"] = run.notes;
@@ -289,10 +307,8 @@ void submit(const Options& options) {
   const bool replaces = options.replace && !(runs.at_stage("").empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
-  // The runs that the replaced one had replaced go only once the pool has accepted the new one.
-  const std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
-  const AddedRun run = add_run(pool, runs, replaced, superseded.empty() ? 0 : replaced->id, options);
-  if (replaced) delete_superseded_runs(pool, superseded, replaced->id);
+  const AddedRun run =
+      replaced ? replace_run(pool, runs, *replaced, options) : add_run(pool, runs, nullptr, 0, options);
 
   const RunList after = pool.runs();
   if (const ListedRun* ahead = after.ahead_of(run.id); ahead && (!replaced || ahead->id != replaced->id)) {

@@ -89,3 +89,16 @@ def test_a_stopped_folder_brings_no_run_back_over_a_third_runs_name(runs):
     assert runs.pool.stop() == 0
     done = driftwell("run", "--dir", runs.pool.dir, "--threads", 1, "--run", old, "--steps", 5, check=False)
     assert done.returncode == 2 and "would take that name over" in done.stderr
+
+
+def test_a_replacement_that_has_not_taken_place_deletes_no_older_run(runs):
+    runs.operate("submit", "--replace", "--name", "second", "--ic", IC, "--steps", 2)
+    wait_until(lambda: recoverable(runs) == ["old"], "the replacement")
+    runs.operate("submit", "--replace", "--name", "third", "--ic", IC, "--steps", 0)
+    assert recoverable(runs) == ["old"]
+
+    runs.operate("resume", "--run", "third", "--steps", 2)
+    wait_until(lambda: "second" in recoverable(runs), "the second replacement")
+    runs.wait_for("third")
+    runs.operate("submit", "--replace", "--name", "fourth", "--ic", IC, "--steps", 2)
+    wait_until(lambda: recoverable(runs) == ["third"], "the older runs to go")

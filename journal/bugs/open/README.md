@@ -9,6 +9,7 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Some faulty inputs equal valid ones, and are accepted (open)](inputs-with-two-meanings.md)
 - [Several small companions share the least of their softenings (open)](small-companions-share-a-softening.md)
 - [A satellite can heat itself with too long a step, and no figure shows it (open)](satellite-heats-itself-unseen.md)
+- [On full disks, `--replace` deletes an older replaced run before the new one has a step (open)](replacement-on-full-disks-deletes-early.md)
 - [The digest is not cryptographic (open)](digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](far-commit-hides-kept-steps.md)

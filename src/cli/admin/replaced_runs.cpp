@@ -8,6 +8,32 @@
 #include "cluster/catalog/runs.h"
 
 namespace driftwell {
+namespace {
+
+bool has_own_step(RemotePool& pool, const ListedRun& run) {
+  const pb::ClusterConfig config = pool.config_about(run.id);
+  const pb::Run* listed = find_run(config, run.id);
+  return listed && run.step > listed->first_step();
+}
+
+}  // namespace
+
+bool await_replacement(RemotePool& pool, RunId run, RunId replacement) {
+  constexpr std::chrono::seconds kLongestWait(30);
+  constexpr std::chrono::milliseconds kLookEvery(100);
+  const auto deadline = std::chrono::steady_clock::now() + kLongestWait;
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    const RunList runs = pool.runs();
+    if (std::ranges::count(runs.all(), run, &ListedRun::id) == 0) {
+      const std::optional<pb::Run> replaced = find_recoverable_run(pool, run_id_text(run));
+      return replaced && replaced->replaced_by() == replacement;
+    }
+    const auto listed = std::ranges::find(runs.all(), replacement, &ListedRun::id);
+    if (listed == runs.all().end() || runs.ahead_of(replacement) || std::chrono::steady_clock::now() > deadline)
+      return false;
+    if (!listed->is_under_way() && !has_own_step(pool, *listed)) return false;
+  }
+}
 
 bool can_be_read(RemotePool& pool, RunId run, Step step) {
   constexpr std::chrono::milliseconds kAskAgainAfter(250);
@@ -48,22 +74,25 @@ std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by, bool
 std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run) {
   const pb::ClusterConfig config = pool.config_about(run.id);
   std::vector<RunId> superseded;
-  for (const pb::Run& other : config.runs()) {
-    if (is_recoverable(other) && other.replaced_by() == run.id) superseded.push_back(other.id());
+  for (size_t next = 0; next <= superseded.size(); ++next) {
+    const RunId successor = next == 0 ? run.id : superseded[next - 1];
+    for (const pb::Run& other : config.runs()) {
+      if (is_recoverable(other) && other.replaced_by() == successor && std::ranges::count(superseded, other.id()) == 0)
+        superseded.push_back(other.id());
+    }
   }
-  const pb::Run* listed = find_run(config, run.id);
-  if (superseded.empty() || !listed || run.step <= listed->first_step()) return {};
+  if (superseded.empty() || !has_own_step(pool, run)) return {};
   return can_be_read(pool, run.id, {*run.step}) ? superseded : std::vector<RunId>();
 }
 
-void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId replacement) {
+void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId run) {
   for (const RunId id : runs) {
-    const std::optional<pb::Run> run = find_recoverable_run(pool, run_id_text(id));
-    if (!run || run->replaced_by() != replacement) continue;
+    const std::optional<pb::Run> old = find_recoverable_run(pool, run_id_text(id));
+    if (!old || (old->replaced_by() != run && std::ranges::count(runs, old->replaced_by()) == 0)) continue;
     try {
-      spdlog::info("{}", delete_for_good(pool, id, replacement));
+      spdlog::info("{}", delete_for_good(pool, id, old->replaced_by()));
     } catch (const InputError& refusal) {
-      spdlog::info("run {} stays: {}", run->name(), refusal.what());
+      spdlog::info("run {} stays: {}", old->name(), refusal.what());
     }
   }
 }

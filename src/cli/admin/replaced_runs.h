@@ -17,10 +17,12 @@ void bring_back(RemotePool& pool, const pb::Run& run);
 std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by = 0, bool force = false);
 
 // An operator who replaces a run has seen it in the place of the one that it replaced. These are the recoverable runs
-// that may therefore go with it. There are none if no step of its own can be read.
+// that may therefore go with it, and those behind them. There are none if no step of its own can be read.
 std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run);
-// Deletes those of them that still wait behind `replacement`.
-void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId replacement);
+// Deletes those of them that still wait behind `run`.
+void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId run);
+// Returns whether `replacement` takes the place of `run` within moments. It waits only while the pool works on it.
+bool await_replacement(RemotePool& pool, RunId run, RunId replacement);
 
 // Says that the run is back, and what its name means now.
 void tell_of_recovery(const pb::ClusterConfig& config, const pb::Run& run);

@@ -14,6 +14,7 @@
 #include "cli/new_run.h"
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/former_members.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/repair/config_rebuild.h"
 #include "cluster/repair/holdings.h"
@@ -143,8 +144,25 @@ void sign_replacements(const pb::OperatorKey& key, pb::ClusterConfig& config) {
   }
 }
 
+// A revocation marks the steps of whoever has been a member, so every name that has gone keeps a signed removal.
+void sign_removals(const pb::OperatorKey& key, const pb::ClusterConfig& earlier, pb::ClusterConfig& config) {
+  const auto sign_unless_member = [&](const std::string& name) {
+    if (find_member(config, server_id(name))) return;
+    pb::Command command;
+    command.set_remove(name);
+    (*config.mutable_removals())[name] = sign_command(key, command);
+  };
+  config.clear_removals();
+  for (const auto& removal : earlier.removals()) sign_unless_member(removal.first);
+  for (const pb::MemberEntry& member : earlier.members()) {
+    if (find_member(config, server_id(member.server().name()))) continue;
+    note_former_member(config, member.server());
+    if (!member.server().is_guest()) sign_unless_member(member.server().name());
+  }
+}
+
 // The runs' settings may have changed, and an older version did not sign them. So each is submitted as it now stands.
-void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
+void sign_as_operator(const Signer& pool, const pb::ClusterConfig& earlier, pb::ClusterConfig& config) {
   pb::OperatorKey key;
   key.set_name(kPoolSigner);
   key.set_pool_certificate(pool.certificate);
@@ -168,7 +186,7 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
   pb::Command command;
   command.set_reenrol(config.epoch());
   *config.mutable_reenrolment() = sign_command(key, command);
-  config.clear_removals();
+  sign_removals(key, earlier, config);
   config.set_is_checked(true);
 }
 
@@ -201,7 +219,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
     driftwell::enrol(config, member, sign_enrolment(read_invitation(folder.invitation(member.lab())), member));
   }
   keep_bars(earlier, config);
-  sign_as_operator(Authority(folder.keys()).signer(), config);
+  sign_as_operator(Authority(folder.keys()).signer(), earlier, config);
   note_enrolment(folder, config, earlier);
   for (const pb::Server& member : members)
     write_metadata_record(pool.open(folder.server_dir(member.name())).disk, metadata_record);

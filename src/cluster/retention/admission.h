@@ -5,6 +5,8 @@
 
 namespace driftwell {
 
+constexpr std::string_view kOfDiskSpace = "of disk space";  // Every refusal for lack of room has these words.
+
 // The end of a refusal after which the client waits, and announces its upload again.
 constexpr std::string_view kOtherUploadsGoFirst = "other uploads of yours are under way, and one must end first";
 
