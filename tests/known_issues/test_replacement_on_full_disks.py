@@ -9,15 +9,15 @@ def test_a_run_that_needs_an_older_ones_room_deletes_nothing_before_its_step(tmp
     file = tmp_path / "ic.hdf5"
     driftwell("evolve", "--ic", "plummer:n=60000", "--steps", 0, "--out", file)
     with pool_of(tmp_path, "abc", "--disk", "20MB") as labs:
-        def replace(name, steps, check=True):
-            labs.operate("submit", "--ic", file, "--name", name, "--replace", "--steps", steps, "--accuracy", 0.01,
-                         "--scratch", tmp_path, check=check)
+        def replace(name, *flags, check=True):
+            labs.operate("submit", "--ic", file, "--name", name, "--replace", "--steps", 2, "--accuracy", 0.01,
+                         "--scratch", tmp_path, *flags, check=check)
 
         for name in "first", "second":
-            replace(name, 2)
+            replace(name)
             wait_until(lambda: [(run["name"], run["step"]) for run in get_json(labs, "/v1/runs")["runs"]]
                        == [(name, 2)], "the replacement")
-        replace("third", 0, check=False)
+        replace("third", "--external", "plummer:mass=1e12,scale=1e-3", "--dt", 1e6, check=False)  # Its first step fails.
         recoverable = get_json(labs, "/v1/runs?current=1").get("recoverable", [])
         with known_issue("replacement-on-full-disks-deletes-early"):
             assert [run["name"] for run in recoverable] == ["first"]
