@@ -17,7 +17,8 @@ def test_a_run_that_needs_an_older_ones_room_deletes_nothing_before_its_step(tmp
             replace(name)
             wait_until(lambda: [(run["name"], run["step"]) for run in get_json(labs, "/v1/runs")["runs"]]
                        == [(name, 2)], "the replacement")
-        replace("third", "--external", "plummer:mass=1e12,scale=1e-3", "--dt", 1e6, check=False)  # Its first step fails.
+        # The third run fails at its first step.
+        replace("third", "--external", "plummer:mass=1e12,scale=1e-3", "--dt", 1e6, check=False)
         recoverable = get_json(labs, "/v1/runs?current=1").get("recoverable", [])
         with known_issue("replacement-on-full-disks-deletes-early"):
             assert [run["name"] for run in recoverable] == ["first"]
