@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "cluster/catalog/runs.h"
 #include "store/wire.h"
 #include "world/packed_blocks.h"
 
@@ -14,7 +13,8 @@ namespace driftwell {
 namespace {
 
 constexpr std::chrono::seconds kSignOfLife(5);
-constexpr size_t kMaxVainAttempts = 8;
+constexpr size_t kMaxVainAttempts = 8;   // With other servers than the first.
+constexpr size_t kFirstServerEvery = 3;  // Of the attempts. It may be the only one that this machine can reach.
 
 // Calls `on_frame` for each whole frame at the start of `pending`, and removes those.
 void take_frames(Bytes& pending, const std::function<void(ByteView)>& on_frame) {
@@ -56,9 +56,9 @@ bool is_in_touch(const HttpClient& server) try {
 // Particles are passed on only once the bookmark after them has come, so none is ever passed on twice.
 class Download {
  public:
-  Download(std::string run, std::optional<Step> step, const std::function<void(const pb::StepHeader&)>& on_header,
+  Download(RunRoutes& run, std::optional<Step> step, const std::function<void(const pb::StepHeader&)>& on_header,
            const std::function<void(Particles)>& on_particles)
-      : run_(std::move(run)), step_(step), on_header_(on_header), on_particles_(on_particles) {}
+      : run_(run), step_(step), on_header_(on_header), on_particles_(on_particles) {}
 
   uint64_t particles() const { return received_.count; }
 
@@ -76,6 +76,8 @@ class Download {
 
  private:
   void fetch_rest(const HttpClient& server) {
+    PoolClient pool(server);
+    if (!run_.settle(pool)) throw HttpError(404, "the pool has no run yet that is its default");
     Bytes pending;
     std::vector<Bytes> since_bookmark;
     bool has_header = false;
@@ -89,9 +91,9 @@ class Download {
       }
       bookmark_ = ByteReader(frame).get<uint64_t>();
     };
-    const std::string target = fmt::format("{}/steps/{}/download?bookmark={}", run_path(run_),
-                                           step_ ? std::to_string(step_->value) : "newest", bookmark_);
-    request_patiently(server, "GET", target, {}, [&](ByteView bytes) {
+    const std::string route =
+        fmt::format("/steps/{}/download?bookmark={}", step_ ? std::to_string(step_->value) : "newest", bookmark_);
+    run_.request_patiently(pool, "GET", route, {}, [&](ByteView bytes) {
       pending += bytes;
       take_frames(pending, on_frame);
     });
@@ -101,15 +103,14 @@ class Download {
 
   void take_header(const pb::StepHeader& header) {
     const Tally whole = from_wire(header.commit().tally());
-    if (bookmark_ != 0 && whole != expected_) throw HttpError(409, "that name now means another run");
+    if (bookmark_ != 0 && whole != expected_) throw HttpError(409, "the step has other particles now");
     if (bookmark_ != 0) return;
-    if (!step_) run_ = run_id_text(header.run().id());
     step_ = Step{header.commit().step()};
     expected_ = whole;
     on_header_(header);
   }
 
-  std::string run_;
+  RunRoutes& run_;
   std::optional<Step> step_;
   const std::function<void(const pb::StepHeader&)>& on_header_;
   const std::function<void(Particles)>& on_particles_;
@@ -120,23 +121,27 @@ class Download {
 
 }  // namespace
 
-void download_step(const HttpClient& client, const std::string& run, std::optional<Step> step,
+void download_step(const HttpClient& client, RunRoutes& run, std::optional<Step> step,
                    const std::function<void(const pb::StepHeader&)>& on_header,
                    const std::function<void(Particles)>& on_particles) {
   const std::vector<HttpClient> servers = servers_to_ask(client.with_sign_of_life(kSignOfLife));
   Download download(run, step, on_header, on_particles);
+  const size_t others = servers.size() - 1;
   uint64_t most_particles = 0;
-  size_t vain_attempts = 0;
-  const auto may_go_on = [&](const Error& error) {
-    if (download.particles() > most_particles) vain_attempts = 0;
-    most_particles = std::max(most_particles, download.particles());
-    if (++vain_attempts >= std::min(servers.size(), kMaxVainAttempts)) return false;
-    spdlog::info("going on through another server after {} particles: {}", download.particles(), error.what());
-    return true;
-  };
+  size_t others_asked = 0, others_asked_in_vain = 0;
   for (size_t attempt = 0;; ++attempt) {
+    const bool is_last = others_asked_in_vain == std::min(others, kMaxVainAttempts);
+    const bool asks_first = is_last || attempt % kFirstServerEvery == 0;
+    const auto may_go_on = [&](const Error& error) {
+      const bool has_advanced = download.particles() > most_particles;
+      most_particles = std::max(most_particles, download.particles());
+      others_asked_in_vain = has_advanced ? 0 : others_asked_in_vain + (asks_first ? 0 : 1);
+      if (is_last && !has_advanced) return false;
+      spdlog::info("going on through another server after {} particles: {}", download.particles(), error.what());
+      return true;
+    };
     try {
-      return download.finish_through(servers[attempt % servers.size()]);
+      return download.finish_through(servers[asks_first ? 0 : 1 + others_asked++ % others]);
     } catch (const ConnectionError& error) {
       if (!may_go_on(error)) throw;
     } catch (const HttpError& error) {

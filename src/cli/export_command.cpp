@@ -16,6 +16,7 @@ constexpr int kLargeBlockBytes = 1 << 20;
 
 struct Options : ExportOptions {
   std::string from;
+  std::string run;
 };
 
 }  // namespace
@@ -44,9 +45,10 @@ void add_export_command(CLI::App& app) {
   command.add_flag("--allow-wrong", options->allow_wrong, "Write the step even if a recheck has found it wrong");
   command.callback([options] {
     if (options->forces) ::mallopt(M_MMAP_THRESHOLD, kLargeBlockBytes);
+    RunRoutes run(options->run);
     read_pool(
-        options->from, [&](const HttpClient& client) { export_live(*options, client); },
-        [&](const RunFolder& folder) { export_stopped(*options, folder); });
+        options->from, [&](PoolClient& pool) { export_live(*options, run, pool.server()); },
+        [&](const RunFolder& folder) { export_stopped(*options, run.run(), folder); });
   });
 }
 

@@ -18,9 +18,9 @@ constexpr auto kProbeTimeout = std::chrono::seconds(3);
 constexpr auto kPatience = std::chrono::seconds(30);
 constexpr auto kPause = std::chrono::milliseconds(500);
 
-void ask(const HttpClient& client, const std::function<void(const HttpClient&)>& live) {
+void ask(PoolClient pool, const std::function<void(PoolClient&)>& live) {
   try {
-    live(client);
+    live(pool);
   } catch (const HttpError& error) {
     if (error.status / 100 == 4 && error.status != 429) throw InputError("{}", error.what());
     throw;
@@ -29,7 +29,7 @@ void ask(const HttpClient& client, const std::function<void(const HttpClient&)>&
 
 // `told` has the servers whose trouble has been logged. `refusal` gets the last reason that a server in touch gave.
 bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
-                       const std::function<void(const HttpClient&)>& live, std::set<std::string>& told,
+                       const std::function<void(PoolClient&)>& live, std::set<std::string>& told,
                        std::string& refusal) {
   for (const LocalServer& server : folder.read_servers()) {
     std::error_code missing;  // A copy that is still starting lists the original's servers.
@@ -39,7 +39,7 @@ bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
       const HttpClient client(signing_config(server.url, key));
       expect_success(client.with_timeout(kProbeTimeout).get("/v1/status"));
       is_in_touch = true;
-      ask(client, live);
+      ask(PoolClient(client), live);
       return true;
     } catch (const ConnectionError& error) {
       spdlog::debug("{}: {}", server.name, error.what());
@@ -52,7 +52,7 @@ bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
 }
 
 // A server may fail after it has been chosen. Each gets one try.
-void ask_seeds(const std::string& folder, Knowledge needed, const std::function<void(const HttpClient&)>& live) {
+void ask_seeds(const std::string& folder, Knowledge needed, const std::function<void(PoolClient&)>& live) {
   RemotePool pool(folder);
   std::map<std::string, std::string> failures;
   while (true) {
@@ -60,7 +60,7 @@ void ask_seeds(const std::string& folder, Knowledge needed, const std::function<
     const HttpClient client = pool.client();
     if (failures.contains(client.url())) throw ConnectionError("{}", failures.at(client.url()));
     try {
-      ask(client, live);
+      ask(PoolClient(client, pool.other_clients()), live);
       if (needed == Knowledge::last_known) pool.certify_newcomers();
       return;
     } catch (const ConnectionError& error) {
@@ -87,9 +87,9 @@ void read_folders_in_use(const RunFolder& folder, const std::function<void(const
 
 }  // namespace
 
-void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
+void read_pool(const std::string& from, const std::function<void(PoolClient&)>& live,
                const std::function<void(const RunFolder&)>& stopped, Knowledge needed) {
-  if (is_url(from)) return ask(RemotePool(from).client(), live);
+  if (is_url(from)) return ask(PoolClient(RemotePool(from).client()), live);
   if (PoolFolder::was_founded(from)) return ask_seeds(from, needed, live);
   const RunFolder folder(from);
   if (!folder.holds_run()) throw InputError("{} holds no run", from);

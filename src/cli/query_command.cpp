@@ -4,11 +4,13 @@
 #include <filesystem>
 #include <fstream>
 #include <iostream>
+#include <map>
 #include <set>
 #include <sstream>
 #include <thread>
 
 #include "api/client.h"
+#include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "cli/pool_source.h"
 #include "cli/run_choice.h"
@@ -26,7 +28,24 @@ const std::set<std::string> kAboutAStep{
     "particles",   "sums",  "profile", "histogram",      "projection", "centres",   "pin",    "unpin", "replay",
     "force-check", "bound", "nearest", "rotation-curve", "field",      "expansion", "groups", "shape", "pattern-speed"};
 
-// A name with any other ending promises no format, and gets the query's usual one.
+struct Format {
+  std::string name;
+  std::string signature;  // What an answer in this format begins with.
+};
+constexpr size_t kLongestSignature = 6;
+const Format kHdf5{"hdf5", "\x89HDF"}, kJson{"json", "{"};
+// By the ending of --out.
+const std::map<std::string, Format> kFormats{{".hdf5", kHdf5},
+                                             {".h5", kHdf5},
+                                             {".hdf", kHdf5},
+                                             {".he5", kHdf5},
+                                             {".npz", {"npz", "PK"}},
+                                             {".npy", {"npy", "\x93NUMPY"}},
+                                             {".png", {"png", "\x89PNG"}},
+                                             {".json", kJson},
+                                             {".txt", kJson}};
+
+// A name with any other ending than all these promises no format, and gets the query's usual one.
 const std::set<std::string> kForeignFormats{".csv",     ".tsv", ".ecsv", ".xls",  ".xlsx", ".xml",   ".yaml",
                                             ".parquet", ".pkl", ".mat",  ".fits", ".vtk",  ".tipsy", ".jpg",
                                             ".jpeg",    ".gif", ".tif",  ".tiff", ".svg",  ".pdf",   ".gz"};
@@ -60,6 +79,12 @@ std::string extension_of(const QueryOptions& options) {
   return CLI::detail::to_lower(options.out.extension().string());
 }
 
+// Empty if the name of the output promises none.
+Format promised_format(const QueryOptions& options) {
+  const auto format = kFormats.find(extension_of(options));
+  return format == kFormats.end() ? Format() : format->second;
+}
+
 StringMap parameters_of(const QueryOptions& options) {
   StringMap parameters;
   for (const std::string& parameter : options.parameters) {
@@ -75,22 +100,18 @@ StringMap parameters_of(const QueryOptions& options) {
 
 std::string route_of(const QueryOptions& options) {
   StringMap parameters = parameters_of(options);
-  const std::string extension = extension_of(options);
-  if (std::set<std::string>{".hdf5", ".npz", ".npy", ".png"}.contains(extension)) {
-    parameters.emplace("format", extension.substr(1));
-  }
+  const std::string format = options.out.empty() ? kJson.name : promised_format(options).name;
   const bool binary_by_default = options.kind == "particles" || options.kind == "projection";
-  if (binary_by_default && (options.out.empty() || extension == ".json" || extension == ".txt"))
-    parameters.emplace("format", "json");
+  if (format == kJson.name ? binary_by_default : !format.empty()) parameters.emplace("format", format);
   const std::string folder = kAboutAStep.contains(options.kind) ? "/steps/" + options.step + "/" : "/";
   return http_target(folder + (options.kind == "unpin" ? "pin" : options.kind), parameters);
 }
 
 // Asks for the replay, and returns its last report. `first` gets the answer to the request itself.
-std::string await_replay(const HttpClient& client, const QueryOptions& options, Settled& settled, HttpResponse& first) {
+std::string await_replay(PoolClient& pool, const QueryOptions& options, Settled& settled, HttpResponse& first) {
   constexpr std::chrono::milliseconds kPoll(250);
   constexpr int kPollsPerReport = 20;
-  first = settled.run.request_patiently(client, "POST", route_of(options));
+  first = settled.run.request_patiently(pool, "POST", route_of(options));
   const std::string progress = "/steps/" + options.step + "/replay";
   Json report = Json::parse(first.body);
   for (int poll = 0; report.at("stage") == "computing"; ++poll) {
@@ -100,7 +121,7 @@ std::string await_replay(const HttpClient& client, const QueryOptions& options, 
                    report.at("estimated_s").get<double>());
     }
     std::this_thread::sleep_for(kPoll);
-    report = Json::parse(settled.run.request_patiently(client, "GET", progress).body);
+    report = Json::parse(settled.run.request_patiently(pool, "GET", progress).body);
   }
   if (report.at("stage") == "failed") throw Error("the replay failed: {}", report.at("failure").get<std::string>());
   return report.dump() + "\n";
@@ -108,15 +129,15 @@ std::string await_replay(const HttpClient& client, const QueryOptions& options, 
 
 // A release that names its pin ends no later one, however late it arrives. Unless the user has named one, the first
 // request names a pin that does not exist, and its answer has the right number.
-std::string release_pin(const HttpClient& client, QueryOptions options, Settled& settled, HttpResponse& response) {
+std::string release_pin(PoolClient& pool, QueryOptions options, Settled& settled, HttpResponse& response) {
   if (options.parameters.empty() && settled.pin.empty()) {
     options.parameters = {"pin=0"};
-    response = settled.run.request_patiently(client, "DELETE", route_of(options));
+    response = settled.run.request_patiently(pool, "DELETE", route_of(options));
     if (response.status != 202) return response.body;
     settled.pin = Json::parse(response.body).at("pin").dump();
   }
   if (!settled.pin.empty()) options.parameters = {"pin=" + settled.pin};
-  response = settled.run.request_patiently(client, "DELETE", route_of(options));
+  response = settled.run.request_patiently(pool, "DELETE", route_of(options));
   if (response.status == 202) throw Error("the step stays pinned, since this token has another pin on it by now");
   return response.body;
 }
@@ -138,9 +159,9 @@ StringMap series_parameters(QueryOptions options) {
 
 // The deletion names the order, so that no attempt which arrives late can end a later one. The number 0 ends only an
 // order of release 0.6, and otherwise finds out the right number.
-HttpResponse delete_series(const HttpClient& client, Settled& settled, const std::string& path, const BodySink& write) {
+HttpResponse delete_series(PoolClient& pool, Settled& settled, const std::string& path, const BodySink& write) {
   const auto ask = [&](const std::string& order) {
-    return settled.run.request_patiently(client, "DELETE", path + "?order=" + order);
+    return settled.run.request_patiently(pool, "DELETE", path + "?order=" + order);
   };
   HttpResponse response = ask(settled.order.empty() ? "0" : settled.order);
   if (response.status == 202 && settled.order.empty()) {
@@ -152,17 +173,16 @@ HttpResponse delete_series(const HttpClient& client, Settled& settled, const std
 }
 
 // Orders a series or takes up an earlier one, and waits until it is whole.
-HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, Settled& settled, ByteView body,
+HttpResponse ask_series(PoolClient& pool, const QueryOptions& options, Settled& settled, ByteView body,
                         const BodySink& write) {
   constexpr std::chrono::milliseconds kPoll(250);
   constexpr int kPollsPerReport = 20, kRefusalsInARow = 120;
   StringMap parameters = settled.series.empty() ? series_parameters(options) : StringMap{{"id", settled.series}};
   const std::string all = "/series";
-  if (parameters.empty() && options.kind == "series")
-    return settled.run.request_patiently(client, "GET", all, {}, write);
+  if (parameters.empty() && options.kind == "series") return settled.run.request_patiently(pool, "GET", all, {}, write);
   if (!parameters.contains("id")) {
     if (options.kind != "series") throw InputError("give the ID of the series; `driftwell query series` lists them");
-    HttpResponse order = settled.run.request_patiently(client, "POST", http_target(all, parameters), body);
+    HttpResponse order = settled.run.request_patiently(pool, "POST", http_target(all, parameters), body);
     if (options.no_wait) {
       write(order.body);
       return order;
@@ -171,10 +191,10 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
     parameters = {{"id", settled.series}};
   }
   const std::string id = parameters.extract("id").mapped(), path = all + "/" + url_escape(id);
-  if (options.kind != "series") return delete_series(client, settled, path, write);
+  if (options.kind != "series") return delete_series(pool, settled, path, write);
   if (extension_of(options) == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
-    HttpResponse response = settled.run.request(client, "GET", http_target(path, parameters), {}, write);
+    HttpResponse response = settled.run.request(pool, "GET", http_target(path, parameters), {}, write);
     const bool is_computing =
         response.headers["driftwell-series"] == "computing" || response.headers.contains("driftwell-paused");
     if (is_computing ? options.no_wait : response.headers["driftwell-series"] == "blocked") {
@@ -209,30 +229,42 @@ std::string read_list(const QueryOptions& options) {
   return list;
 }
 
+// A URL names one server, whose every answer settles the run. With a folder, a request may begin again elsewhere.
+// But a series' ID tells its run, and the pool itself moves a pin that names no run along with the default.
+bool must_settle_run(const QueryOptions& options) {
+  if (is_url(options.from)) return false;
+  if (options.kind.ends_with("series")) return !series_parameters(options).contains("id");
+  return !options.run.empty() || !std::set<std::string>{"status", "pin", "unpin", "replay"}.contains(options.kind);
+}
+
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   const std::string list = options.list_file.empty() ? "" : read_list(options);
   Settled settled{.run = RunRoutes(options.run)};
   const bool post = options.kind == "pin" || options.kind == "replay" || !options.list_file.empty();
   const char* const method = post ? "POST" : "GET";
   HttpResponse response;
-  const auto live = [&](const HttpClient& client) {
-    bool begun = false;
+  Bytes beginning;
+  const auto live = [&](PoolClient& pool) {
     const auto write = [&](ByteView bytes) {
-      begun = true;
+      beginning += bytes.substr(0, kLongestSignature - beginning.size());
       out << bytes;
     };
     try {
-      if (options.kind == "replay") return write(await_replay(client, options, settled, response));
-      if (options.kind == "unpin") return write(release_pin(client, options, settled, response));
+      if (must_settle_run(options)) {
+        PoolClient watchful = pool.with_timeout(std::chrono::minutes(1), kSignOfLife);
+        settled.run.settle(watchful);
+      }
+      if (options.kind == "replay") return write(await_replay(pool, options, settled, response));
+      if (options.kind == "unpin") return write(release_pin(pool, options, settled, response));
       if (options.kind.ends_with("series")) {
-        response = ask_series(client, options, settled, list, write);
+        response = ask_series(pool, options, settled, list, write);
         return;
       }
       // A force check is silent until it is done.
-      const HttpClient patient = client.with_timeout(std::chrono::hours(1)).with_sign_of_life(kSignOfLife);
+      PoolClient patient = pool.with_timeout(std::chrono::hours(1), kSignOfLife);
       response = settled.run.request_patiently(patient, method, route_of(options), list, write);
     } catch (const ConnectionError& error) {
-      if (!begun) throw;
+      if (beginning.empty()) throw;
       // Or the next server's answer would be written after this piece.
       throw Error("the answer broke off, so ask again: {}", error.what());
     }
@@ -242,6 +274,10 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
     throw InputError("the run in {} is not live; start it with `driftwell run --stay`, or use `driftwell export`",
                      options.from);
   });
+  if (const Format promised = promised_format(options); !beginning.starts_with(promised.signature)) {
+    throw InputError("this answer is not in the format {}, which the name {} promises", promised.name,
+                     options.out.string());
+  }
   if (response.headers.contains("driftwell-warning")) spdlog::warn("{}", response.headers.at("driftwell-warning"));
   return response;
 }
@@ -256,7 +292,11 @@ void query(const QueryOptions& options) {
   const std::string extension = extension_of(options);
   if (kForeignFormats.contains(extension))
     throw InputError("no answer is written as {}: --out takes .hdf5, .npz, .npy, .png or .json", extension);
-  if (options.kind == "series" && (extension == ".hdf5" || extension == ".npy" ||
+  const std::string format = promised_format(options).name;
+  const bool only_orders = options.no_wait && !series_parameters(options).contains("id");
+  if ((only_orders || options.kind == "delete-series") && !format.empty() && format != kJson.name)
+    throw InputError("the answer to that is a note in JSON and has no rows, so --out must end in .json");
+  if (options.kind == "series" && (format == kHdf5.name || extension == ".npy" ||
                                    (extension == ".png" && !series_parameters(options).contains("step")))) {
     throw InputError("a series is written as .npz or .json; one of its pictures is fetched with id=ID step=S");
   }

@@ -28,16 +28,17 @@ struct RecordOptions {
   RecordSteps steps;
 };
 
-Json fetch_record(const HttpClient& client, const RecordOptions& options) {
+Json fetch_record(PoolClient& pool, RunRoutes& run, const RecordOptions& options) {
   StringMap parameters{{"from", std::to_string(options.steps.from)}, {"to", std::to_string(options.steps.to)}};
   if (options.steps.every) parameters["every"] = std::to_string(*options.steps.every);
-  return Json::parse(request_patiently(client, "GET", http_target(run_path(options.run) + "/record", parameters)).body);
+  run.settle(pool);
+  return Json::parse(run.request_patiently(pool, "GET", http_target("/record", parameters)).body);
 }
 
-Json read_record(const RunFolder& folder, const RecordOptions& options) {
+Json read_record(const RunFolder& folder, const std::string& name_or_id, const RecordOptions& options) {
   const StoppedPool pool(folder, {.read_only = true});
   const MetadataRecord metadata = pool.metadata_record();
-  const pb::Run& run = run_to_read(metadata, options.run);
+  const pb::Run& run = run_to_read(metadata, name_or_id);
   pool.check_not_rolled_back(metadata, run);
   std::vector<std::filesystem::path> folders;
   for (const std::filesystem::path& dir : folder.server_dirs()) folders.push_back(digests_folder(dir));
@@ -59,9 +60,10 @@ std::string record_text(Json record) {
 
 void write_record(const RecordOptions& options) {
   Json record;
+  RunRoutes run(options.run);
   read_pool(
-      options.from, [&](const HttpClient& client) { record = fetch_record(client, options); },
-      [&](const RunFolder& folder) { record = read_record(folder, options); });
+      options.from, [&](PoolClient& pool) { record = fetch_record(pool, run, options); },
+      [&](const RunFolder& folder) { record = read_record(folder, run.run(), options); });
   const Json& digests = record.at("digests");
   const auto unknown = std::ranges::count_if(digests, [](const Json& entry) { return entry.at(1).is_null(); });
   if (unknown > 0)

@@ -66,9 +66,7 @@ void list_runs(const Options& options) {
   Json list;
   read_pool(
       options.pool,
-      [&](const HttpClient& client) {
-        list = Json::parse(request_patiently(client, "GET", "/v1/runs?current=1").body);
-      },
+      [&](PoolClient& pool) { list = Json::parse(pool.request_patiently("GET", "/v1/runs?current=1").body); },
       [&](const RunFolder& folder) {
         const MetadataRecord record = StoppedPool(folder, {.read_only = true}).metadata_record();
         list = run_list_json(record.config, record.histories);

@@ -157,8 +157,8 @@ void show_status(const Options& options) {
   Json status;
   read_pool(
       options.from,
-      [&](const HttpClient& client) {
-        status = Json::parse(expect_success(client.get(run_path(options.run) + "/status")).body);
+      [&](PoolClient& pool) {
+        status = Json::parse(expect_success(pool.server().get(run_path(options.run) + "/status")).body);
       },
       [&](const RunFolder& folder) { status = status_of_folders(folder, options.run); }, Knowledge::last_known);
   if (options.json) return fmt::print("{}\n", status.dump());

@@ -106,12 +106,11 @@ bool export_if_whole(const ExportOptions& options, const StoppedPool& pool, cons
 
 }  // namespace
 
-pb::Commit export_live(const ExportOptions& options, const HttpClient& client) {
+pb::Commit export_live(const ExportOptions& options, RunRoutes& run, const HttpClient& client) {
   std::optional<Export> out;
   pb::Commit commit;
-  if (options.step) request_patiently(client, "GET", "/v1/runs?current=1");  // The name may have passed to a new run.
   download_step(
-      client, options.run, options.step ? std::optional(Step{*options.step}) : std::nullopt,
+      client, run, options.step ? std::optional(Step{*options.step}) : std::nullopt,
       [&](const pb::StepHeader& header) {
         commit = header.commit();
         out.emplace(options, header.run(), commit, header.standing());
@@ -121,11 +120,11 @@ pb::Commit export_live(const ExportOptions& options, const HttpClient& client) {
   return commit;
 }
 
-void export_stopped(const ExportOptions& options, const RunFolder& folder) {
+void export_stopped(const ExportOptions& options, const std::string& name_or_id, const RunFolder& folder) {
   const StoppedPool pool(folder, {.read_only = true});
   const MetadataRecord metadata_record = pool.metadata_record();
   const pb::ClusterConfig& config = metadata_record.config;
-  const pb::Run& chosen = run_to_read(metadata_record, options.run);
+  const pb::Run& chosen = run_to_read(metadata_record, name_or_id);
   const pb::Run& run = options.step ? run_with_step(config, chosen, {*options.step}) : chosen;
   const Step newest = newest_or_first(chosen, history_of(metadata_record.histories, chosen.id()));
   const pb::Standing standing = standing_of(config, chosen, {options.step.value_or(newest.value)});

@@ -4,15 +4,14 @@
 #include <optional>
 #include <string>
 
+#include "api/client.h"
 #include "cli/local/run_folder.h"
-#include "platform/http/http_client.h"
 #include "proto/pool.pb.h"
 
 namespace driftwell {
 
 struct ExportOptions {
   std::string out;
-  std::string run;               // A name or an ID, or empty for the default run.
   std::optional<uint64_t> step;  // The newest if unset.
   bool forces = false;
   size_t force_batch = 2'500'000;  // Particles in memory at a time: a little over what a small server owns.
@@ -21,7 +20,7 @@ struct ExportOptions {
 };
 
 // On failure, both leave nothing behind. The first returns the commit of the step that it wrote.
-pb::Commit export_live(const ExportOptions& options, const HttpClient& client);
-void export_stopped(const ExportOptions& options, const RunFolder& folder);
+pb::Commit export_live(const ExportOptions& options, RunRoutes& run, const HttpClient& client);
+void export_stopped(const ExportOptions& options, const std::string& name_or_id, const RunFolder& folder);
 
 }  // namespace driftwell

@@ -135,8 +135,8 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
   const ScratchFolder scratch(options.scratch);
   physics.ic = scratch.path() / "branch.hdf5";
-  const pb::Commit commit =
-      export_live({.out = physics.ic, .run = run_id_text(parent_id), .step = step.value}, pool.client());
+  RunRoutes routes(run_id_text(parent_id));
+  const pb::Commit commit = export_live({.out = physics.ic, .step = step.value}, routes, pool.client());
   *settings.mutable_parent_tally() = commit.tally();
   return start_from(pool, physics.resolve(), settings, options);
 }

@@ -95,3 +95,13 @@ def test_a_saved_selection_is_not_called_edited(start_pool, tmp_path):
     done = driftwell("evolve", "--ic", tmp_path / "half.hdf5", "--steps", 1, "--out", tmp_path / "end.hdf5")
     said = done.stderr.replace(str(tmp_path), "")
     assert "a selection" in said and "edited" not in said
+
+
+def test_no_answer_is_saved_under_the_name_of_another_format(start_pool, tmp_path):
+    pool = start_pool("--ic", "plummer:n=100", "--steps", 0, "--stay")
+    pool.wait_for_step(0)
+    for name, *words in (("a.h5", "profile", "rmax=5"), ("a.he5", "projection"), ("a.hdf", "tracks", "ids=1"),
+                         ("a.h5", "series", "sums"), ("a.npz", "series", "sums", "--no-wait"), ("a.npz", "series"),
+                         ("a.json", "particles", "format=npz"), ("a.png", "projection", "format=npy")):
+        done = driftwell("query", "--from", pool.dir, *words, "--out", tmp_path / name, check=False)
+        assert done.returncode == 2 and not (tmp_path / name).exists(), words

@@ -229,6 +229,12 @@ HttpClient RemotePool::impatient_client(const std::string& url, const OrderStamp
   return HttpClient(server);
 }
 
+std::vector<HttpClient> RemotePool::other_clients() const {
+  std::vector<HttpClient> clients;
+  for (const std::string& url : std::span(urls_).subspan(1)) clients.push_back(impatient_client(url));
+  return clients;
+}
+
 HttpResponse RemotePool::get_from_any(const std::string& target) {
   std::vector<HttpClient> clients;
   for (const std::string& url : urls_) clients.push_back(impatient_client(url));

@@ -52,6 +52,8 @@ class RemotePool {
   HttpClient client(const std::string& url) const;
   // The server that answered last.
   HttpClient client() const { return HttpClient(config_for(urls_.front())); }
+  // The other known servers. They give up on one that is dark as soon as `request` does.
+  std::vector<HttpClient> other_clients() const;
   // The next `request` begins with another server, if one is known.
   void turn_to_next_server();
   // Adds members' URLs to those that `request` tries, apart from those that `client` would refuse.

@@ -21,8 +21,8 @@ Particles download(RemotePool& pool, RunId run, Step step) {
     particles = {};
     particles.reserve(count);
   };
-  download_step(pool.client(), run_id_text(run), step, make_room,
-                [&](const Particles& slice) { particles.append(slice); });
+  RunRoutes routes(run_id_text(run));
+  download_step(pool.client(), routes, step, make_room, [&](const Particles& slice) { particles.append(slice); });
   return particles;
 }
 
