@@ -168,3 +168,17 @@ def test_a_series_whose_step_since_lies_beyond_the_end_is_blocked(start_pool):
     answer = runs.pool.request(f"/v1/series/{order(runs, query='groups', since=5)}")
     assert (answer.status, answer.headers["Driftwell-Series"]) == (503, "blocked")
     assert b"until it is extended to step 5" in answer.body
+
+
+def test_a_row_names_its_step_in_the_header_only_if_that_stays(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "past", "--steps", 2, "--stay"))
+    runs.wait_for("past")
+    name = order(runs, query="sums", to=1)
+    assert runs.get("past", f"series/{name}")["steps"] == [0, 1]
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "other", "--steps", 1)
+    runs.wait_for("other")
+    assert runs.pool.stop() == 0
+    runs = Runs(start_pool("--steps", 1, "--stay"))
+    assert runs.ask("past", "steps/1/sums").status == 410
+    rows = [runs.ask("past", f"series/{name}?step={step}") for step in (0, 1)]
+    assert [(json.loads(row.body)["step"], row.headers["Driftwell-Step"]) for row in rows] == [(0, "0"), (1, None)]

@@ -1,5 +1,5 @@
 // What a series is: one query, asked at every k-th step. A row is a pure function of the definition and of its step, so
-// any server may compute it at any time, from a live step or from a replay.
+// any server of one release may compute it at any time, from a live step or from a replay.
 #pragma once
 
 #include "proto/series.pb.h"

@@ -208,6 +208,7 @@ void FrameWalk::read(uint32_t row) {
   try {
     StepReader reader(pool_, pool_.run, std::to_string(step.value), asker_,
                       pins ? StepReader::Purpose::reading : StepReader::Purpose::passing);
+    const std::shared_ptr<void> renewal = renew_pins_meanwhile();
     run_serially([&] { contents = compute_row(series_, reader, room_); });
   } catch (const HttpError& error) {
     is_slow_ |= pool_.watch.now() - began > kSlowRow;
@@ -225,6 +226,30 @@ void FrameWalk::read(uint32_t row) {
   missing_.erase(row);
   failures_ = setbacks_ = 0;
   hooks_.on_waiting("");
+}
+
+// One row can take longer than a pin lasts. Until the result has gone, the pins belong to another thread.
+std::shared_ptr<void> FrameWalk::renew_pins_meanwhile() {
+  std::vector<Replay*> pinned;
+  if (replay_) pinned.push_back(&*replay_);
+  if (reference_ && reference_->renew_at != Instant{}) pinned.push_back(&*reference_);
+  if (pinned.empty()) return nullptr;
+  const auto is_over = std::make_shared<Latch>(pool_.watch.threads());
+  Threads::Handle thread = pool_.watch.threads().start([this, pinned, is_over] {
+    while (!is_over->wait_for(kSlowRow)) {
+      for (Replay* replay : pinned) {
+        try {
+          if (pool_.watch.now() >= replay->renew_at) ask_for(*replay);
+        } catch (const std::exception& error) {
+          spdlog::debug("A series could not renew its pin: {}", error.what());
+        }
+      }
+    }
+  });
+  return {is_over.get(), [is_over, thread = std::move(thread)](void*) mutable {
+            is_over->open();
+            thread = nullptr;
+          }};
 }
 
 // Nobody repairs a stretch, so one that has lost a slice is given up. A stored step is restored if its replay is asked

@@ -48,6 +48,7 @@ class FrameWalk {
   bool is_readable(const PoolView& view, Step step) const;
   bool read_some(const std::vector<uint32_t>& rows);
   void read(uint32_t row);
+  std::shared_ptr<void> renew_pins_meanwhile();
   void note_failure(Step step, const HttpError& error);
 
   Replay plan_replay(const PoolView& view, const std::vector<uint32_t>& rows) const;

@@ -7,6 +7,7 @@
 #include "cluster/catalog/bars.h"
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
+#include "query/release.h"
 #include "query/series/frame_walk.h"
 #include "query/series/params.h"
 #include "store/wire.h"
@@ -87,7 +88,8 @@ void SeriesKeeper::review_all(const PoolView& view) {
   for (auto& [id, computation] : computations_) {
     const SeriesOrder order = orders_.find(id);
     if (!order.definition || order.state.stage() != State::OPEN || is_dormant(*view.config, *order.definition) ||
-        computation.revocations != distrust_checksum(*view.config) || computation.order != order.state.order())
+        computation.revocations != distrust_checksum(*view.config) ||
+        computation.generation != generation_of(order.state))
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
@@ -226,6 +228,13 @@ void SeriesKeeper::reopen(State state) {
   orders_.publish(state);
 }
 
+void SeriesKeeper::fail(State state, const HttpError& why) {
+  state.set_stage(State::FAILED);
+  state.set_status(why.status);
+  state.set_failure(why.what());
+  orders_.publish(state);
+}
+
 void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   const SeriesId id = order.state.id();
   const bool is_new = !review_at_.contains(id);
@@ -248,7 +257,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
 
   const std::shared_ptr<RowFile> rows = rows_of(order);
   if (before.empty()) {
-    if (computations_.contains(id) || rows->is_whole()) return;
+    if (computations_.contains(id) || (rows->is_whole() && !order.state.is_superseded())) return;
     // The rows of a replaced run can only be copied.
     if (is_dormant(*view.config, *order.definition)) {
       if (!order.state.keepers().empty()) gather(order, {});
@@ -258,7 +267,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
     computation.asker.user = order.definition->owner();
     computation.asker.is_series = true;
     computation.revocations = rows->salt();
-    computation.order = order.state.order();
+    computation.generation = generation_of(order.state);
     computation.thread = pool_.watch.threads().start([this, order, &computation] {
       try {
         compute(order, computation.asker);
@@ -271,7 +280,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   }
   const auto [computer, its_rows] = before.front();
   if (its_rows != count_rows(own->held())) copy_from(computer, id, *rows, kReviewEvery);
-  if (its_rows < order.definition->rows() || !rows->is_whole()) return;
+  if (its_rows < order.definition->rows() || !rows->is_whole() || order.state.is_superseded()) return;
   State whole = order.state;
   whole.set_stage(State::WHOLE);
   whole.set_bytes(rows->bytes());
@@ -282,28 +291,77 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
 }
 
 void SeriesKeeper::compute(const SeriesOrder& order, const Asker& asker) {
-  const SeriesId id = order.state.id();
   const std::shared_ptr<RowFile> rows = gather(order, {.even_if_partial = true}).rows;
+  if (rows->is_whole() && !order.state.is_superseded()) return;
+  if (order.state.release() > number_of_this_release()) throw Error("its server has yet to be upgraded");
+  if (order.state.release() < number_of_this_release()) return replace_rows(order, asker);
+  walk(order, order.definition->rows(), *rows, asker);
+}
+
+// Rows of an earlier release cannot be continued. They stay until this release has a row for each step that they can
+// be about, so a series that cannot be computed again loses nothing.
+void SeriesKeeper::replace_rows(SeriesOrder order, const Asker& asker) {
+  const SeriesId id = order.state.id();
+  const pb::SeriesDefinition& series = *order.definition;
+  const PoolView view = pool_.for_run(series.run()).view();
+  if (view.run().id() == 0) return;
+  if (series.first_step() < lineage_of(*view.config, view.run()).front()->first_step()) {
+    const HttpError obstacle(
+        409, "an earlier release began it, and step {} has been deleted since; partial=true gives its rows",
+        series.first_step());
+    if (!order.state.keepers().empty())
+      throw Error("{}", obstacle.what());  // One of those may come back with all rows.
+    return fail(order.state, obstacle);
+  }
+  if (!order.state.is_superseded()) {
+    order.state.set_is_superseded(true);
+    return reopen(order.state);
+  }
+  const Step end = std::max(view.history().end(), Step{view.run().first_step()});
+  uint32_t count = 0;
+  while (count < series.rows() && step_of_row(series, count) < end) ++count;
+
+  State next = order.state;
+  next.set_release(number_of_this_release());
+  next.set_is_superseded(false);
+  next.clear_keepers();
+  next.clear_bytes();
+  RowFile draft(path_of_draft(id), series.rows(), distrust_checksum(*view.config),
+                {.series = id + generation_of(next)});
+  if (!walk(order, count, draft, asker)) return;
+  reopen(next);
+  const std::shared_ptr<RowFile> rows = rows_of(order);
+  if (rows->series() != draft.series() || rows->salt() != draft.salt()) return;
+  for (uint32_t row = 0; row < count; ++row) store(id, *rows, row, draft.read(row));
+  fs::remove(path_of_draft(id));
+}
+
+// Computes what `rows` lack of the first `count`, and returns whether they have those now.
+bool SeriesKeeper::walk(const SeriesOrder& order, uint32_t count, RowFile& rows, const Asker& asker) {
+  const SeriesId id = order.state.id();
+  // A later generation may have begun while this server gathered the rows.
+  if (!order.state.is_superseded() && rows.series() != id + generation_of(order.state)) return false;
   const auto store_row = [&](uint32_t row, const Bytes& contents) {
-    if (rows->bytes() + contents.size() > 2 * kMaxBytes || contents.size() > 2 * kMaxRowBytes) {
+    if (rows.bytes() + contents.size() > 2 * kMaxBytes || contents.size() > 2 * kMaxRowBytes) {
       throw HttpError(413, "its rows take more than {} MiB; raise every", kMaxBytes >> 20);
     }
-    store(id, *rows, row, contents);
+    store(id, rows, row, contents);
   };
-  FrameWalk walk(pool_, room_, *order.definition, *rows, asker,
-                 {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id)});
+  pb::SeriesDefinition part = *order.definition;
+  part.set_rows(count);
+  FrameWalk frames(pool_, room_, part, rows, asker,
+                   {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id)});
+  bool has_failed = false;
   try {
-    walk.run();
+    frames.run();
   } catch (const HttpError& error) {
     pool_.watch.throw_if_stopped();
-    State failed = order.state;
-    failed.set_stage(State::FAILED);
-    failed.set_status(error.status);
-    failed.set_failure(error.what());
-    orders_.publish(failed);
+    fail(order.state, error);
+    has_failed = true;
   }
   // The server that takes over an open series needs the same replay.
-  if (orders_.find(id).state.stage() != State::OPEN) walk.call_off_replay();
+  if (orders_.find(id).state.stage() != State::OPEN) frames.call_off_replay();
+  return !has_failed && !asker.cancellation->cancelled();
 }
 
 SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Wanted& wanted) {
@@ -346,7 +404,7 @@ std::optional<pb::SeriesRows> SeriesKeeper::call(ServerId server, SeriesId id, c
       pool_.engine.call(server, pb::METHOD_SERIES_ROWS, share(request.SerializeAsString()), kCallTimeout, never);
   if (!response) return std::nullopt;
   auto rows = parse<pb::SeriesRows>(*response);
-  if (rows.order() != orders_.find(id).state.order()) return std::nullopt;
+  if (rows.order() != generation_of(orders_.find(id).state)) return std::nullopt;
   return rows;
 } catch (const Error&) {
   return std::nullopt;
@@ -361,7 +419,7 @@ void SeriesKeeper::copy_from(ServerId server, SeriesId id, RowFile& rows, Durati
       held[*only_row / 8] = static_cast<char>(~(1 << *only_row % 8));
     }
     const std::optional<pb::SeriesRows> found = call(server, id, held);
-    if (!found || found->revocations() != rows.salt()) return;
+    if (!found || found->revocations() != rows.salt() || id + found->order() != rows.series()) return;
     uint64_t bytes = 0;
     for (const auto& [row, contents] : found->rows()) {
       store(id, rows, row, contents);
@@ -394,6 +452,8 @@ pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
 
 fs::path SeriesKeeper::path_of(SeriesId id) const { return folder_ / (series_id_text(id) + ".rows"); }
 
+fs::path SeriesKeeper::path_of_draft(SeriesId id) const { return folder_ / (series_id_text(id) + ".draft"); }
+
 // Nothing checks another server's part in a row, so no row outlasts a revocation or a failed audit.
 // Nor does it outlast its order, since a series is deleted and ordered again to have it computed anew.
 std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
@@ -401,7 +461,7 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
   const std::lock_guard opening(opening_);
   const SeriesOrder newest = orders_.find(id);
   const SeriesOrder& order = newest.definition ? newest : asked;
-  const uint64_t series = id + order.state.order();
+  const uint64_t series = id + generation_of(order.state);
   const uint64_t revocations = distrust_checksum(*pool_.watch.trusted_view()->config);
   std::unique_lock lock(mutex_);
   copies_[id].used = pool_.watch.now();
@@ -417,7 +477,9 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
   }
   rows = std::make_shared<RowFile>(
       path_of(id), order.definition->rows(), revocations,
-      RowFile::Subject{.series = series, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
+      RowFile::Subject{
+          .series = series,
+          .may_be_unnamed = order.state.release() == 0 && (order.state.order() == 0 || !order.has_named_rows)});
   lock.lock();
   copies_[id].rows = rows;
   lock.unlock();
@@ -473,6 +535,13 @@ void SeriesKeeper::tidy(ServerId self, Duration spare_copy_lasts) {
     const bool is_spare = order.state.stage() == State::WHOLE && std::ranges::count(order.state.keepers(), self) == 0;
     std::error_code error;
     if (!in_use.contains(id) && (!order.definition || is_spare)) fs::remove(path, error);
+    if (const uint64_t size = fs::file_size(path, error); !error) bytes += size;
+  }
+  for (const fs::path& path : entries_named(folder_, R"([0-9a-f]{16}\.draft)")) {
+    const SeriesOrder order = orders_.find(std::stoull(path.stem(), nullptr, 16));
+    std::error_code error;
+    // Whoever still has it open can read on.
+    if (!order.state.is_superseded() || order.state.stage() != State::OPEN) fs::remove(path, error);
     if (const uint64_t size = fs::file_size(path, error); !error) bytes += size;
   }
   stored_bytes_ = bytes;

@@ -51,7 +51,7 @@ class SeriesKeeper {
   struct Computation {
     Asker asker;
     uint64_t revocations = 0;
-    uint64_t order = 0;
+    uint64_t generation = 0;
     std::atomic<bool> is_over = false;
     Threads::Handle thread;
   };
@@ -65,8 +65,12 @@ class SeriesKeeper {
   void reload_spare_copy(SeriesId id);
   void tidy(ServerId self, Duration spare_copy_lasts);
   void compute(const SeriesOrder& order, const Asker& asker);
+  void fail(pb::SeriesState state, const HttpError& why);
+  void replace_rows(SeriesOrder order, const Asker& asker);
+  bool walk(const SeriesOrder& order, uint32_t count, RowFile& rows, const Asker& asker);
 
   std::filesystem::path path_of(SeriesId id) const;
+  std::filesystem::path path_of_draft(SeriesId id) const;
   std::shared_ptr<RowFile> rows_of(const SeriesOrder& order);
   void store(SeriesId id, RowFile& rows, uint32_t row, ByteView contents);
   void note_waiting(SeriesId id, std::string why);

@@ -7,6 +7,7 @@
 #include "cluster/consensus/caps.h"
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
+#include "query/release.h"
 #include "query/series/params.h"
 #include "store/wire.h"
 
@@ -130,8 +131,11 @@ std::vector<SeriesOrder> OrderBook::undeleted() const {
 uint64_t OrderBook::summary() const {
   const std::lock_guard lock(mutex_);
   ByteWriter states;
-  for (const auto& [id, order] : orders_)
-    states.put(std::array<uint64_t, 3>{id, order.state.serial(), static_cast<uint64_t>(order.state.stage())});
+  for (const auto& [id, order] : orders_) {
+    const State& state = order.state;
+    states.put(std::array<uint64_t, 5>{id, state.serial(), static_cast<uint64_t>(state.stage()), state.release(),
+                                       state.is_superseded() ? 1U : 0U});
+  }
   return checksum(states.take()) + deletions_->until_serial();
 }
 
@@ -396,6 +400,9 @@ State OrderBook::admit(const pb::SeriesDefinition& series, const SeriesOrder& ea
   state.set_id(id_of(series));
   state.set_serial(next_serial(earlier.state));
   state.set_order(earlier.definition ? earlier.state.order() : state.serial());
+  state.set_release(earlier.definition ? earlier.state.release() : number_of_this_release());
+  state.set_is_superseded(state.release() < number_of_this_release());
+  if (state.is_superseded()) *state.mutable_keepers() = earlier.state.keepers();
   pb::SeriesOrders question;
   *question.mutable_to_admit() = to_wire(state, &series);
   question.mutable_to_admit()->set_follows_serial(earlier.state.serial());

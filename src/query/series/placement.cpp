@@ -40,8 +40,9 @@ void check_quota(const pb::ClusterConfig& config, std::span<const SeriesOrder> o
   for (const SeriesOrder& other : others) {
     if (of_token && other.definition->owner() != owner) continue;
     // One that the pool has opened again, to make a copy, is not its owner's doing.
-    const bool is_under_way =
-        other.state.stage() == State::OPEN && other.state.keepers().empty() && !is_dormant(config, *other.definition);
+    const bool is_under_way = other.state.stage() == State::OPEN &&
+                              (other.state.keepers().empty() || other.state.is_superseded()) &&
+                              !is_dormant(config, *other.definition);
     taken.open += is_under_way ? 1 : 0;
     ++taken.stored;
     taken.definition_bytes += other.definition->ByteSizeLong();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "cluster/catalog/replays.h"
+#include "query/release.h"
 #include "query/run_routes.h"
 #include "query/series/params.h"
 #include "query/series/tables.h"
@@ -12,6 +14,9 @@ namespace {
 
 using namespace series_params;
 using State = pb::SeriesState;
+
+constexpr const char* kRowsAreSuperseded =
+    "the rows of an earlier release are being computed again, and partial=true gives them until then";
 
 // 0 if the text cannot be an ID.
 SeriesId id_in(const HttpRequest& request) {
@@ -50,18 +55,30 @@ bool awaits_only_a_resume(const pb::SeriesDefinition& series, const PoolView& vi
 Json describe(const pb::SeriesDefinition& series, const State& state) {
   Json parameters = Json::object();
   for (const auto& parameter : series.parameters()) parameters[parameter.name()] = parameter.value();
-  return {{"id", series_id_text(state.id())},
-          {"order", state.order()},
-          {"query", series.query()},
-          {"from", series.first_step()},
-          {"to", last_step_of(series).value},
-          {"every", series.every()},
-          {"parameters", parameters},
-          {"owner", series.owner()},
-          {"stage", state.stage() == State::OPEN    ? "computing"
-                    : state.stage() == State::WHOLE ? "whole"
-                                                    : "failed"},
-          {"failure", state.failure()}};
+  Json description{{"id", series_id_text(state.id())},
+                   {"order", state.order()},
+                   {"query", series.query()},
+                   {"from", series.first_step()},
+                   {"to", last_step_of(series).value},
+                   {"every", series.every()},
+                   {"parameters", parameters},
+                   {"owner", series.owner()},
+                   {"stage", state.stage() == State::OPEN    ? "computing"
+                             : state.stage() == State::WHOLE ? "whole"
+                                                             : "failed"},
+                   {"failure", state.failure()}};
+  if (state.release() < number_of_this_release()) {
+    description["note"] = state.is_superseded()
+                              ? kRowsAreSuperseded
+                              : "an earlier release computed its rows; order it again for this release's";
+  }
+  return description;
+}
+
+// A row outlasts its step, and the header that names a step promises that it can be asked for.
+bool stays_askable(const PoolAccess& pool, const PoolView& view, Step step) {
+  const pb::Run& origin = run_with_step(*view.config, view.run(), step);
+  return pool.commands.will_stay({run_storing(*view.config, origin, step).id(), step});
 }
 
 HttpError no_such_series(const HttpRequest& request) {
@@ -89,7 +106,9 @@ HttpResponse Series::answer_order(const PoolAccess& pool, const HttpRequest& req
   const SeriesId id = id_of(series);
   request.budget->charge(query_params::kSecondsPerChange);
   const SeriesOrder earlier = orders_.look_up(id);
-  const bool stands = earlier.definition && earlier.state.stage() != State::FAILED;
+  // Whoever asks again wants this release's answer.
+  const bool is_outdated = earlier.state.release() < number_of_this_release() && !earlier.state.is_superseded();
+  const bool stands = earlier.definition && earlier.state.stage() != State::FAILED && !is_outdated;
   if (!request.is_awaited()) throw ClientGone();  // Its client has given up, and may have deleted the series since.
   const State state = stands ? earlier.state : orders_.admit(series, earlier);
   orders_.publish(state, &series);  // An earlier request may have reached only a few servers.
@@ -165,17 +184,21 @@ HttpResponse Series::answer_rows(const PoolAccess& pool, const HttpRequest& requ
 
   SeriesKeeper::Progress progress = keeper_.gather(order, wanted);
   const PoolView view = pool.view();
-  if (wanted.only_row && progress.rows->has(*wanted.only_row)) {
-    return row_response(view, series, *progress.rows, *wanted.only_row, parameters.text("format"));
-  }
-  if (!wanted.only_row && (wanted.even_if_partial || progress.rows->is_whole())) {
+  if (order.state.is_superseded() && !wanted.even_if_partial) {
+    progress = {.waiting = progress.waiting.empty() ? kRowsAreSuperseded : progress.waiting};
+  } else if (wanted.only_row && progress.rows->has(*wanted.only_row)) {
+    HttpResponse response = row_response(view, series, *progress.rows, *wanted.only_row, parameters.text("format"));
+    if (stays_askable(pool, view, Step{*step})) response.headers[kStepHeader] = std::to_string(*step);
+    return response;
+  } else if (!wanted.only_row && (wanted.even_if_partial || progress.rows->is_whole())) {
     if (wanted.even_if_partial || keeper_.has_been_copied(order))
       return series_response(view, series, progress.rows, format, wanted.even_if_partial);
     progress.waiting = "a second server has yet to store them, and partial=true gives them now";
   }
   if (order.state.stage() != State::FAILED) return not_whole_yet(series, view, progress);
-  throw HttpError(std::clamp(static_cast<int>(order.state.status()), 400, 413), "the series failed: {}",
-                  order.state.failure());
+  throw HttpError(std::clamp(static_cast<int>(order.state.status()), 400, 413), "the series failed: {}{}",
+                  order.state.failure(),
+                  order.state.is_superseded() ? "; partial=true gives the rows of an earlier release" : "");
 } catch (const DiskError& error) {
   throw HttpError(503, "this server cannot give the series now: {}", error.what());
 }

@@ -14,8 +14,14 @@ bool is_later(const State& a, const State& b) {
     if (a.order() != b.order()) return a.order() > b.order();
     if ((a.stage() == State::DELETED) != (b.stage() == State::DELETED)) return a.stage() == State::DELETED;
   }
+  const auto age_of_rows = [](const State& state) { return std::pair(state.release(), state.is_superseded()); };
+  const bool are_of_one_order = a.order() == b.order() && a.stage() != State::DELETED && b.stage() != State::DELETED;
+  if (are_of_one_order && age_of_rows(a) != age_of_rows(b)) return age_of_rows(a) > age_of_rows(b);
   return std::pair(a.serial(), a.stage()) > std::pair(b.serial(), b.stage());
 }
+
+// An order's number is about the second since 1970 in which it was given, and so has fewer bits than this.
+uint64_t generation_of(const State& state) { return state.order() + (state.release() << 40); }
 
 uint64_t serial_for_deletions(const State& state) {
   return state.stage() == State::DELETED || state.order() == 0 ? state.serial() : state.order();

@@ -9,9 +9,13 @@
 
 namespace driftwell {
 
-// A later order wins, and the deletion of an order wins over all its other states. Otherwise the higher serial number
-// does, and then the later stage.
+// A later order wins, and the deletion of an order wins over all its other states. Otherwise the rows of a later
+// release do, then the wish for those, then the higher serial number, and then the later stage.
 bool is_later(const pb::SeriesState& a, const pb::SeriesState& b);
+
+// Rows count only in the generation in which they were computed. Each order begins one, and so does each release that
+// computes the series. So one answer never has rows of two releases, which may define a query differently.
+uint64_t generation_of(const pb::SeriesState& state);
 
 // What pb::SeriesDeletions::until_serial is compared with.
 uint64_t serial_for_deletions(const pb::SeriesState& state);

@@ -23,6 +23,19 @@ TEST(SeriesStates, ADeletionEndsItsOwnOrderAndNoLaterOne) {
   EXPECT_TRUE(is_later(state(0, 100, State::OPEN), late_deletion)) << "an order through release 0.6";
 }
 
+TEST(SeriesStates, NoLateNewsBringsTheRowsOfAnEarlierReleaseBack) {
+  State superseded = state(10, 11, State::OPEN), renewed = state(10, 12, State::OPEN);
+  superseded.set_is_superseded(true);
+  renewed.set_release(9000);
+  const State late = state(10, 13, State::WHOLE);
+  EXPECT_TRUE(is_later(superseded, late));
+  EXPECT_TRUE(is_later(renewed, superseded));
+  EXPECT_TRUE(is_later(renewed, late));
+  EXPECT_TRUE(is_later(state(10, 11, State::DELETED), renewed));
+  EXPECT_EQ(generation_of(superseded), generation_of(late));
+  EXPECT_NE(generation_of(renewed), generation_of(late));
+}
+
 TEST(SeriesStates, SummedUpDeletionsCoverOnlyOldOrdersThatAreNotSpared) {
   pb::SeriesDeletions deletions;
   deletions.set_until_serial(50);

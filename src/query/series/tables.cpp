@@ -170,7 +170,6 @@ HttpResponse row_response(const PoolView& view, const pb::SeriesDefinition& seri
       !format && first.name == "png"
           ? HttpResponse{.content_type = "image/png", .stream = first.emit, .held_bytes = packed->size()}
           : stream_arrays(marked_row(packed, standing), format.value_or("json"));
-  response.headers[kStepHeader] = std::to_string(step_of_row(series, row).value);
   for (const double sample : values_of<double>(stored, "sample")) {
     if (sample < 1) response.headers["Driftwell-Sample"] = fmt::format("{}", sample);
   }
