@@ -442,6 +442,44 @@ TEST_F(ReleaseTest, OneWhoseSenderHasGoneEndsNothing) {
   EXPECT_TRUE(releases.empty());
 }
 
+TEST_F(QueryServiceTest, AQueryKeepsItsStepForAsLongAsItComputes) {
+  const auto picture = [](const char* width) {
+    return HttpRequest{.method = "GET", .parameters = {{"centre", "0,0,0"}, {"width", width}}, .caller = {"ada"}};
+  };
+  executor.job_time = 200ms;
+  ASSERT_EQ(get("/v1/steps/0/projection", picture("1")).status, 200);  // The step is then indexed.
+  hear_leader();
+  const auto response = ask("/v1/steps/0/projection", picture("2"));
+  pool.run(100ms);
+  executor.job_time = 200s;  // For the job after the scan.
+  const auto pins_during = [&](std::chrono::seconds time) {
+    const int before = pins;
+    for (; time > 0s; --time) {
+      hear_leader();
+      pool.run(1s);
+    }
+    return pins - before;
+  };
+  pins_during(100s);
+  EXPECT_GT(pins_during(30s), 0);
+  ASSERT_EQ(response->status, 0);
+  while (response->status == 0) pins_during(1s);
+  pins_during(10s);
+  EXPECT_EQ(pins_during(60s), 0);
+}
+
+TEST_F(QueryServiceTest, AHistoryOfANamedRunWaitsThroughAChangeOfTheDefault) {
+  const HttpRequest request{.method = "GET", .parameters = {{"from", "5"}, {"wait", "10"}}};
+  const auto response = ask("/v1/runs/first/history", request);
+  pool.run(1s);
+  config.add_runs()->set_id(kReplay);
+  config.mutable_runs(1)->set_name("second");
+  history_of_replay = history;
+  show();
+  pool.run(1s);
+  EXPECT_EQ(response->status, 0);
+}
+
 class SlowDownloadTest : public QueryServiceTest {
  protected:
   SlowDownloadTest() : QueryServiceTest(1'100'000) {}  // Too many for one scan.

@@ -1,6 +1,8 @@
-"""What a request costs a server ends when its client has gone."""
+"""A long poll waits for its news, and what it costs a server ends when its client has gone."""
 
+import json
 import socket
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -25,3 +27,11 @@ def test_a_long_poll_ends_when_its_client_hangs_up(start_pool):
     for connection in connections:
         connection.close()
     wait_until(lambda: figure_of(server, "Threads") < before + polls / 2, "the polls to end", timeout_s=30)
+
+
+def test_snapshots_do_not_end_the_wait_for_a_commit(start_pool):
+    pool = start_pool("--ic", "plummer:n=1000", "--dt", 2e-4, "--snapshot-every", 100)
+    pool.wait_for_step(5)
+    began = time.monotonic()
+    answer = pool.request("/v1/history?from=1000000000&wait=5")
+    assert json.loads(answer.body)["commits"] == [] and time.monotonic() - began >= 5

@@ -469,17 +469,20 @@ Answerer ask_download(Parameters& parameters) {
     if (!is_sound(reader.standing())) *header.mutable_standing() = reader.standing();
     for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
     const std::vector<Section> sections = sections_after(bookmark.value_or(0), reader.map());
-    const auto send_all = [reader, header, sections, bookmark, transfer](const BodySink& sink) {
+    // The stream takes the reader over, so the step is kept no longer than it is being sent.
+    const auto waiting = std::make_shared<std::optional<StepReader>>(reader);
+    const auto send_all = [waiting, header, sections, bookmark, transfer](const BodySink& sink) {
       send_frame(sink, header.SerializeAsString());
       const auto send_batch = [&](std::span<const Bytes> batch) {
         for (const Bytes& packed : batch) send_frame(sink, packed);
       };
-      StepReader section_reader = reader;
+      DW_CHECK(waiting->has_value());
+      StepReader section_reader = *std::exchange(*waiting, std::nullopt);
       const pb::Version version = section_reader.map().version();
       for (const Section& section : sections) {
         section_reader.restrict_to(version, section.slices);
         pb::Pick pick;
-        pick.set_max_per_part(section_reader.share_of_first_scan({}, reader.pool().particles_in_later_scan));
+        pick.set_max_per_part(section_reader.share_of_first_scan({}, section_reader.pool().particles_in_later_scan));
         section_reader.pick(
             {}, pick, [](uint64_t) {}, send_batch);
         ByteWriter end;

@@ -53,11 +53,13 @@ std::string why_waiting(const PoolView& view) {
   return fmt::format("it waits for its turn while the pool works on run {}", active.name());
 }
 
-// Whether a client that follows the run has news other than a commit.
-bool has_changed(const PoolView& before, const PoolView& now) {
+// Whether a client that follows the run has news other than a commit. Only the page in protobuf tells of the pool's
+// snapshots, and only a client that gets those or names no run cares which is the default.
+bool has_changed(const PoolView& before, const PoolView& now, bool is_protobuf, bool names_run) {
   const auto default_id = [](const PoolView& view) { return default_run(*view.config, view.histories).id(); };
-  return is_at_rest(now) != is_at_rest(before) || snapshots_pending(now) != snapshots_pending(before) ||
-         now.run().state() == pb::Run::FAILED || default_id(now) != default_id(before);
+  return is_at_rest(now) != is_at_rest(before) || now.run().state() == pb::Run::FAILED ||
+         (is_protobuf && snapshots_pending(now) != snapshots_pending(before)) ||
+         ((is_protobuf || !names_run) && default_id(now) != default_id(before));
 }
 
 // Whether any run has steps to compute or snapshots to write.
@@ -334,7 +336,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const auto has_news = [&](const PoolView& newest) {
     const PoolView now = newest.for_run(pool.run);
-    if (has_changed(before, now)) return true;
+    if (has_changed(before, now, format == "protobuf", request.captures.contains("run"))) return true;
     return has_shown(now.for_step(Step{from}), Step{from}) &&
            Step{from} <= end_of_waiting_branch(now).value_or(Step{from});
   };

@@ -1,5 +1,5 @@
 // Reads one version of one committed step for one request. It returns a result only if every slice that the result
-// could depend on has been scanned exactly once.
+// could depend on has been scanned exactly once. The step is kept for as long as its reader lives.
 #pragma once
 
 #include <array>
@@ -99,7 +99,8 @@ class StepReader {
   enum class Purpose {
     reading,  // The step is kept askable.
     pinning,  // The caller is about to pin it.
-    passing,  // No client is told that it can be asked for. So it gets no pin, and may be one of a stretch.
+    passing,  // No client is told that it can be asked for. So it gets a pin only if the reading takes long.
+              // It may be one of a stretch, which the caller must keep.
   };
   StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker,
              Purpose purpose = Purpose::reading);
@@ -176,8 +177,6 @@ class StepReader {
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
   Sums add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const;
   ScanRequest request_for(pb::QueryTask task, std::vector<pb::Part> parts) const;
-  // Keeps the step askable for as long as the result lives.
-  std::shared_ptr<void> keep_renewing() const;
   pb::PartialResult scan(pb::QueryTask task, std::vector<pb::Part> parts);
   std::vector<pb::PartialResult> scan_each(std::vector<pb::QueryTask> tasks);
 
@@ -193,6 +192,7 @@ class StepReader {
   bool is_latest_;  // The pool chose the step, so the asker is not charged for keeping it.
   bool is_newest_;  // Nobody was promised the step, so it is refused if there is no room for it.
   StepKey key_;
+  std::shared_ptr<void> renewal_;  // Keeps the step while any copy of this reader lives.
   pb::Commit commit_;
   pb::Standing standing_;
   Physics physics_;
