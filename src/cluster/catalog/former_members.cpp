@@ -13,7 +13,10 @@ namespace {
 // Guests are too many to remember. The key of this empty note ends in the name of a lab that has had some.
 constexpr const char* kGuestsNote = "guests/";
 
-// The value of a dropped member's note, once its steps have been marked.
+// The key of this empty note ends in the name of a former member whose revocation has been undone.
+constexpr const char* kShutOutNote = "shut out/";
+
+// The value of a dropped member's note or of a lab's note about guests, once their steps have been marked.
 constexpr const char* kAccountedFor = "marked";
 
 bool is_of_a_dropped_member(const std::string& key) { return key.starts_with(dropped_member_note("")); }
@@ -36,6 +39,7 @@ std::optional<uint64_t> noted_step(std::string_view note, RunId run) {
 
 void note_former_member(pb::ClusterConfig& config, const pb::Server& server) {
   if (server.is_guest()) return (*config.mutable_notes())[kGuestsNote + server.lab()].clear();
+  config.mutable_notes()->erase(kShutOutNote + server.name());
   pb::AccessReport::Member member;
   member.set_lab(server.lab());
   member.set_url(server.url());
@@ -75,8 +79,9 @@ bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessR
 bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record,
                           const AccessRecords& earlier) {
   const bool is_lab = record.kind() == pb::AccessRecord::LAB;
-  const auto was_revoked = [&](pb::AccessRecord::Kind kind, const std::string& name) {
-    return earlier.contains({kind, name}) && earlier.at({kind, name}).revoked();
+  // A note is not signed, so it counts only beside the signed record that has undone the revocation.
+  const auto was_shut_out = [&](pb::AccessRecord::Kind kind, const std::string& name, bool is_noted) {
+    return earlier.contains({kind, name}) && (earlier.at({kind, name}).revoked() || is_noted);
   };
   const auto is_enrolled = [&](const pb::MemberEntry& member) {
     return (is_lab ? member.server().lab() : member.server().name()) == record.name();
@@ -84,16 +89,31 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
   const auto was_removed = [&](const auto& removal) {
     const auto former = find_former_member(config, removal.first);
     const bool is_lab_known = former && !former->had_other_labs();
-    if (was_revoked(pb::AccessRecord::SERVER, removal.first)) return false;
-    if (is_lab_known && was_revoked(pb::AccessRecord::LAB, former->lab())) return false;
+    const bool is_noted = config.notes().contains(kShutOutNote + removal.first);
+    if (was_shut_out(pb::AccessRecord::SERVER, removal.first, is_noted)) return false;
+    if (is_lab_known && was_shut_out(pb::AccessRecord::LAB, former->lab(), is_noted)) return false;
     return is_lab ? !is_lab_known || former->lab() == record.name() : removal.first == record.name();
   };
   const auto may_have_had_it_as_guest = [&](const std::string& lab) {
-    return (!is_lab || lab == record.name()) && !was_revoked(pb::AccessRecord::LAB, lab);
+    const bool is_noted = config.notes().at(kGuestsNote + lab) == kAccountedFor;
+    return (!is_lab || lab == record.name()) && !was_shut_out(pb::AccessRecord::LAB, lab, is_noted);
   };
   return std::ranges::any_of(labs_with_former_guests(config), may_have_had_it_as_guest) ||
          may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
          std::any_of(config.removals().begin(), config.removals().end(), was_removed);
+}
+
+void note_undone_revocation(pb::ClusterConfig& config, const pb::AccessRecord& revocation) {
+  const bool is_lab = revocation.kind() == pb::AccessRecord::LAB;
+  if (!is_lab && revocation.kind() != pb::AccessRecord::SERVER) return;
+  for (const auto& removal : config.removals()) {
+    const auto former = find_former_member(config, removal.first);
+    if (is_lab ? former && !former->had_other_labs() && former->lab() == revocation.name()
+               : removal.first == revocation.name())
+      (*config.mutable_notes())[kShutOutNote + removal.first] = "";
+  }
+  const auto guests = config.mutable_notes()->find(kGuestsNote + revocation.name());
+  if (is_lab && guests != config.mutable_notes()->end()) guests->second = kAccountedFor;
 }
 
 void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run) {

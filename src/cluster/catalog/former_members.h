@@ -28,9 +28,12 @@ bool may_have_been_guest(const pb::ClusterConfig& config, const pb::Server& serv
 // whose steps have been marked since do not count.
 bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record);
 // Whether the record names a lab or a server that is enrolled, or may have been. A former member does not count if one
-// of the `earlier` records has revoked it, since the steps on which it may have worked were marked then.
+// of the `earlier` records has revoked it, since the steps on which it may have worked were marked then. That
+// also holds for a revocation that has been undone, unless the member has come back since.
 bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record,
                           const AccessRecords& earlier = {});
+// Notes whom this revocation had shut out.
+void note_undone_revocation(pb::ClusterConfig& config, const pb::AccessRecord& revocation);
 
 // A member can falsify the forces and the energies of a step, and only a second computation can tell. So the steps from
 // before a revocation are called unconfirmed. That is all of them, since only a leader says when a member joined.

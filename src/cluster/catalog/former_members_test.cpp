@@ -38,6 +38,29 @@ TEST(FormerMembers, ThoseThatAForcedRevocationHasDroppedCountOnlyUntilTheirSteps
   EXPECT_FALSE(may_have_been_member(config, forced));
 }
 
+TEST(FormerMembers, ThoseThatAnUndoneRevocationHadShutOutCountAgainOnlyAfterTheirReturn) {
+  for (const bool is_guest : {false, true}) {
+    pb::ClusterConfig config;
+    pb::Server server;
+    server.set_name("d");
+    server.set_lab("north");
+    server.set_is_guest(is_guest);
+    if (!is_guest) (*config.mutable_removals())["d"];
+    note_former_member(config, server);
+    pb::AccessRecord record;
+    record.set_kind(pb::AccessRecord::LAB);
+    record.set_name("north");
+    const AccessRecords undone{{{pb::AccessRecord::LAB, "north"}, record}};
+
+    EXPECT_TRUE(may_have_been_member(config, record, undone));
+    note_undone_revocation(config, record);
+    EXPECT_FALSE(may_have_been_member(config, record, undone));
+    EXPECT_TRUE(may_have_been_member(config, record)) << "a note that no signed record backs";
+    note_former_member(config, server);
+    EXPECT_TRUE(may_have_been_member(config, record, undone));
+  }
+}
+
 TEST(FormerMembers, OnlyTheLabsOfGuestsAreRemembered) {
   pb::ClusterConfig config;
   pb::Server server;

@@ -68,12 +68,8 @@ bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& p
 }
 
 // A forced revocation enters the servers' configurations before any leader has carried it out.
-bool repeats_a_revocation(const pb::ClusterConfig& config, const pb::Command::Note& note,
-                          const pb::AccessRecord& record, Signatures& signatures) {
-  const auto listed = config.notes().find(note.key());
-  const auto earlier = listed == config.notes().end() ? std::nullopt : signatures.read_note(note.key(), listed->second);
-  return earlier && earlier->revoked() && !may_have_dropped_members(config, record) &&
-         revoked_members(config, signatures).empty();
+bool has_been_carried_out(const pb::ClusterConfig& config, const pb::AccessRecord& record, Signatures& signatures) {
+  return !may_have_dropped_members(config, record) && revoked_members(config, signatures).empty();
 }
 
 std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Histories& histories) {
@@ -269,7 +265,13 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
   if (!is_revocation && bytes > kMaxConfigBytes) {
     return refuse("the cluster configuration is full");
   }
-  const bool is_repeated = is_revocation && repeats_a_revocation(lead_.config(), note, *record, context_.signatures);
+  const auto listed = lead_.config().notes().find(note.key());
+  const std::optional<pb::AccessRecord> earlier =
+      listed == lead_.config().notes().end() ? std::nullopt : context_.signatures.read_note(note.key(), listed->second);
+  const bool was_revoked = earlier && earlier->revoked();
+  const bool is_repeated =
+      is_revocation && was_revoked && has_been_carried_out(lead_.config(), *record, context_.signatures);
+  if (was_revoked && record && !is_revocation) note_undone_revocation(replicator.amend(), *earlier);
   const bool rebuilds = is_revocation && record->kind() != pb::AccessRecord::TOKEN;
   const auto is_of_a_token = [](const auto& entry) { return entry.first.first == pb::AccessRecord::TOKEN; };
   if (rebuilds && std::ranges::all_of(records_in(lead_.config(), context_.signatures), is_of_a_token))
@@ -284,6 +286,7 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
 
   AccessRecords others = records_in(lead_.config(), context_.signatures);
   others.erase({record->kind(), record->name()});
+  if (earlier && !was_revoked) others[{record->kind(), record->name()}] = *earlier;
   const bool ends_a_membership = record->kind() != pb::AccessRecord::ALERT && !is_repeated &&
                                  may_have_been_member(lead_.config(), *record, others);
   const std::string message = rebuild_config();
