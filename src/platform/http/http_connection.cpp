@@ -35,8 +35,15 @@ bool is_malformed_request(const boost::system::error_code& error) {
 
 // They are not sent unasked, since some proxies take any 100 for the answer, and some libraries allow only a few. It is
 // a 100 and not a 102 because Python's http.client skips no other status.
-bool wants_signs_of_life(const http::request_header<>& header) {
-  return header.version() >= 11 && http::token_list(header["Prefer"]).exists("progress");
+bool asks_for_signs_of_life(const http::request_header<>& header) {
+  return http::token_list(header["Prefer"]).exists("progress");
+}
+
+// A proxy passes the client's wish on, although it may not be able to take them itself.
+bool can_take_signs_of_life(const http::request_header<>& header) {
+  constexpr std::array kHeadersOfProxies{"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"};
+  return header.version() >= 11 &&
+         std::ranges::none_of(kHeadersOfProxies, [&](const char* name) { return header.count(name) > 0; });
 }
 
 bool peer_has_closed(int descriptor) {
@@ -539,7 +546,8 @@ void HttpConnection::handle() {
   stage_ = Stage::handling;
   exchange.keep_alive = exchange.parser.keep_alive();
   exchange.request.body = std::move(exchange.parser.get().body());
-  if (wants_signs_of_life(exchange.parser.get())) exchange.next_sign_of_life = exchange.started + kSignOfLifeEvery;
+  if (asks_for_signs_of_life(exchange.parser.get()) && can_take_signs_of_life(exchange.parser.get()))
+    exchange.next_sign_of_life = exchange.started + kSignOfLifeEvery;
   const Route& route = *exchange.route;
   if (route.async_handler && !exchange.sender.covers_body) {
     return run_async_handler(route, std::move(exchange.request), make_responder());
@@ -651,6 +659,8 @@ void HttpConnection::prepare(HttpResponse response) {
   message.set(http::field::content_type, response.content_type);
   for (const auto& [name, value] : response.headers) message.set(name, value);
   for (const auto& [name, value] : kCrossOrigin) message.set(name, value);
+  if (asks_for_signs_of_life(exchange.parser.get()) && !can_take_signs_of_life(exchange.parser.get()))
+    message.set("Driftwell-Progress", "none");  // So the client does not take a long silence for a hang.
   message.keep_alive(exchange.keep_alive);
   if (chunked) {
     message.chunked(true);

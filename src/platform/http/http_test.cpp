@@ -208,6 +208,21 @@ TEST_F(Http, GivesSignsOfLifeOnlyIfAskedAndWhileTheHandlerIsAtWork) {
   }
 }
 
+TEST_F(Http, GivesNoSignsOfLifeToAProxyAndSaysSo) {
+  const auto wait = [&](const char* header) {
+    return send(fmt::format(
+        "GET /v1/wait?at_work HTTP/1.1\r\nAuthorization: Bearer secret\r\nPrefer: progress\r\n{}\r\n", header));
+  };
+  Socket forwarded = wait("X-Forwarded-For: 127.0.0.1\r\n"), via = wait("Via: 1.1 proxy\r\n");
+  wait_until([&] { return waiting_ == 2; });
+  Socket direct = wait("");
+  EXPECT_EQ(start_of_answer(direct), "HTTP/1.1 100 Continue\r\n\r\n");
+  for (Socket* socket : {&direct, &forwarded, &via}) socket->shutdown(Socket::shutdown_send);
+  for (Socket* socket : {&forwarded, &via})
+    EXPECT_THAT(start_of_answer(*socket),
+                testing::AllOf(StartsWith("HTTP/1.1 200"), testing::HasSubstr("Driftwell-Progress: none")));
+}
+
 TEST_F(Http, KeepsThePlusOfAnExponent) {
   EXPECT_EQ(client().request("POST", "/v1/echo/hi?r=1e+5").body, "vera hi r=1e+5");
 }
