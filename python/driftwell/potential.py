@@ -173,21 +173,35 @@ class EvolvingPotential:
 class Expansions(Answer):
     """The rows of a series of `expansion`."""
 
-    def __init__(self, rows: Answer, parameters: dict[str, str], units: Units, run: dict[str, Any]) -> None:
+    def __init__(self, rows: Answer, parameters: dict[str, str], units: Units, stretches: list[dict[str, Any]]) -> None:
         super().__init__(rows, rows.units)
-        self._parameters, self._run_units, self._run = parameters, units, run
+        self._parameters, self._run_units, self._stretches = parameters, units, stretches
+
+    def _physics(self) -> list[dict[str, Any]]:
+        """That of each run which took a step between the first row and the last. A branch has its parent's early steps."""
+        first, last = self.steps[0], self.steps[-1]
+        if first < self._stretches[0]["first_step"]:
+            raise BadRequest(f"the run that computed step {first} has been deleted, so its physics is not known")
+        ends = [stretch["first_step"] for stretch in self._stretches[1:]] + [math.inf]
+        taken = [one for one, end in zip(self._stretches, ends) if max(one["first_step"], first) < min(end, last)]
+        for earlier, later in zip(taken, taken[1:]):
+            if earlier["physics"].get("external") != later["physics"].get("external"):
+                raise BadRequest(f"the external potentials change at step {later['first_step']}; take one series up to "
+                                 "that step, and one from there on")
+        return [stretch["physics"] for stretch in taken]
 
     def to_potential(self, external: Optional[Pull] = None) -> EvolvingPotential:
-        """An expansion lacks the run's external potentials. If it has any, give `external(points, time)`, which
+        """An expansion lacks external potentials. If these steps were computed with any, give `external(points, time)`, which
         returns their acceleration at points of shape (n, 3). A `sample` is weighted up to the whole selection."""
         if len(self.times) < 2:
             raise BadRequest("an evolving potential needs a series of at least two steps")
         order = slice(None, None, 1 if self.times[-1] > self.times[0] else -1)
         if not (np.diff(self.times[order]) > 0).all():
             raise BadRequest("time turns round within this series; take one series for each direction")
-        if self._run["external"] and external is None:
-            raise BadRequest(f"the run has external potentials ({', '.join(self._run['external'])}), which no "
-                             "expansion holds; give their acceleration as external=lambda points, time: ...")
+        physics = self._physics()
+        if physics[0].get("external") and external is None:
+            raise BadRequest("these steps were computed with external potentials, which no expansion holds; give their "
+                             "acceleration as external=lambda points, time: ...")
 
         def vector(name: str, usual: str) -> Array:
             return np.array(self._parameters.get(name, usual).split(","), np.float64)
@@ -199,4 +213,4 @@ class Expansions(Answer):
                 self.get("followed_velocity", at_rest))
         times, cos, sin, centres, velocities = (column[order] for column in rows)
         term = _Term(times, cos, sin, centres, velocities, float(self.scale[-1]), _axes_of(vector("pole", "0,0,1")))
-        return EvolvingPotential([term], self._run_units, abs(self._run["dt"]), external)
+        return EvolvingPotential([term], self._run_units, min(abs(one["dt"]) for one in physics), external)

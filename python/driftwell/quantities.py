@@ -46,6 +46,23 @@ def refuse_units(value: Any) -> None:
         raise BadRequest(f"a value has the unit '{unit}', but this takes plain numbers in the run's units")
 
 
+def without_unit(value: Any) -> Any:
+    """Refuses a unit. An array or a number that is marked as dimensionless, as yt's IDs are, becomes NumPy's own."""
+    refuse_units(value)
+    if not hasattr(value, "units") and getattr(value, "unit", None) is None:
+        return value
+    array = np.asanyarray(value) if np.ma.is_masked(value) else np.asarray(getattr(value, "magnitude", value))
+    return whole_if_exact(array)[()]
+
+
+def whole_if_exact(array: Any) -> Any:
+    """As integers, if it has only whole numbers that floating point cannot have rounded."""
+    if array.dtype.kind != "f":
+        return array
+    is_exact = (np.abs(array) < 2 ** (np.finfo(array.dtype).nmant + 1)) & (array == np.round(array))
+    return array.astype(np.int64) if is_exact.all() else array
+
+
 def _size_in_cgs(name: str, unit: Any, dimensions: Dimensions) -> float:
     length, mass, velocity = dimensions
     powers = {"cm": length + velocity, "g": mass, "s": -velocity}

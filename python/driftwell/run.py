@@ -130,6 +130,7 @@ class Run(Step):
         """The newest step, the run's settings, whom it waits for, and every server, as a dict."""
         # A server that is behind may give what it last knew, and that must not settle which run is meant.
         status = self._get("status", current=1 if self.id is None else None)
+        self._servers.awaits_run = self.id is None and "run" in status
         self._servers.pool.learn(server["url"] for server in status["servers"])
         return status
 

@@ -73,10 +73,15 @@ class Series:
         if len(answer["steps"]) and self.query == "groups":
             _align_groups(answer)
         if self.query == "expansion":
-            status = io.BytesIO()
-            self._servers.fetch(status, "status")
-            return Expansions(answer, self.parameters, units, json.load(status)["run"])
+            return Expansions(answer, self.parameters, units, self._stretches() if len(answer["steps"]) > 1 else [])
         return answer
+
+    def _stretches(self) -> list[dict[str, Any]]:
+        """The runs that computed this run's steps, each with its `first_step` and its `physics`."""
+        file = io.BytesIO()
+        self._servers.fetch(file, "record", {"every": 2**62})  # That leaves out nearly all digests.
+        stretches: list[dict[str, Any]] = json.load(file)["stretches"]
+        return stretches
 
 
 def order_series(servers: Any, parameters: dict[str, Any], body: Optional[str]) -> Series:

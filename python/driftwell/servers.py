@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import contextlib
+import functools
+import http.client
 import io
 import ipaddress
 import json
@@ -22,7 +24,7 @@ import urllib3
 from tqdm.auto import tqdm
 
 from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_doubt
-from .quantities import refuse_units
+from .quantities import without_unit
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
@@ -34,10 +36,12 @@ CROWDED_S = 12  # A crowded server may let a new connection wait for 10 s.
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
+KNOWN_WAY_EVERY = 3  # Of the attempts. It goes to an address that was given or has answered, as no other may be in reach.
 LEARN_EVERY_S = 10  # While queries are made. Servers join and leave during a long script.
 PIECE_BYTES = 1 << 18
 SMALL_BODY_BYTES = 1 << 14
 PROGRESS_AFTER_S = 2
+CURRENT = {"current": 1}
 REVOKED = "its certificate has been revoked"
 
 
@@ -59,11 +63,36 @@ class NotWholeYet(Exception):
         self.done, self.is_blocked = done, is_blocked
 
 
+class _Response(http.client.HTTPResponse):
+    """Skips any number of signs of life. Current releases of Python give up at the hundredth, which comes after 200 s."""
+
+    def _read_status(self) -> Any:
+        while (line := super()._read_status())[1] == http.client.CONTINUE:  # type: ignore[misc]
+            http.client.parse_headers(self.fp)
+        return line
+
+
+@functools.cache
+def _patient(connection: type) -> type:
+    if getattr(connection, "response_class", None) is _Response:
+        return connection
+    return type(connection.__name__, (connection,), {"response_class": _Response})
+
+
+class _Patient(requests.adapters.HTTPAdapter):
+    def cert_verify(self, conn: Any, *arguments: Any) -> None:
+        """`requests` calls this before each request, also over plain HTTP."""
+        super().cert_verify(conn, *arguments)  # type: ignore[no-untyped-call]
+        conn.ConnectionCls = _patient(conn.ConnectionCls)
+
+
 class _RefusingRevoked(requests.adapters.HTTPAdapter):
     """Sends nothing to a lab or a server that is listed beside the pool's certificate, as `driftwell revoke` does it."""
 
     def __init__(self, ca):
         class Connection(urllib3.connection.HTTPSConnection):
+            response_class = _Response
+
             def connect(self):
                 super().connect()
                 certificate = self.sock.getpeercert()
@@ -131,8 +160,7 @@ def decoded(value):
 
 def _as_text(value):
     """A parameter as the API spells it. Lists may nest, so a sphere can be (centre, radius)."""
-    value = decoded(value)
-    refuse_units(value)
+    value = without_unit(decoded(value))
     if isinstance(value, (bool, np.bool_)):
         return "true" if value else "false"
     if isinstance(value, str) or not np.iterable(value):
@@ -190,6 +218,8 @@ class Servers:
     def __init__(self, urls, token, ca, patience_s, progress):
         self._urls = list(urls)  # The first is the one to ask.
         self._given = tuple(urls)
+        self._known_ways = set(urls)  # Those that were given, or have answered.
+        self._without_signs = set()  # Those through which no sign of life comes, as behind a reverse proxy.
         self._members = set()  # The URLs that the last status listed.
         self._learn_again_at = math.inf
         self._token = token
@@ -250,7 +280,8 @@ class Servers:
             try:
                 if hung and not self._is_alive(url):  # Servers often hang together.
                     raise requests.Timeout()
-                headers = self._attempt(file, method, url + path, query, body, silence_s)
+                headers = self._attempt(file, method, url + path, query, body,
+                                        GRAVITY_SILENCE_S if url in self._without_signs else silence_s)
                 if time.monotonic() >= self._learn_again_at:
                     self._learn_again_at = time.monotonic() + LEARN_EVERY_S
                     self._ask_for_members(url)
@@ -277,7 +308,7 @@ class Servers:
                     self._note_hang(url, hung)
             failures += 1
             deadline += 0 if once else self._thread.receiving_s  # Patience is for the time without progress.
-            self._move_on(url)
+            self._move_on(url, to_known_way=failures % KNOWN_WAY_EVERY == 0)
             if time.monotonic() >= deadline and failures >= fewest_attempts:
                 url, why = last_refusal or (url, why)
                 if not self._has_answered:
@@ -332,18 +363,22 @@ class Servers:
             raise Unavailable(f"cannot reach {url}: {why}") from None
         return why
 
-    def _move_on(self, failed):
+    def _move_on(self, failed: str, to_known_way: bool) -> None:
         with self._lock:
-            if self._urls[0] == failed:
-                self._urls.append(self._urls.pop(0))
+            if self._urls[0] != failed:
+                return
+            self._urls.append(self._urls.pop(0))
+            if to_known_way and (known := next(filter(self._known_ways.__contains__, self._urls[:-1]), None)):
+                self._urls.remove(known)
+                self._urls.insert(0, known)
 
     def _session(self):
         # A forked child inherits its parent's connections, on which it would read answers that are meant for others.
         if getattr(self._thread, "process", None) != os.getpid():
             self._thread.session, self._thread.process = requests.Session(), os.getpid()
             self._thread.session.trust_env = not _is_loopback(self.url)  # A proxy's loopback is not ours.
-            if self._verify is not True:
-                self._thread.session.mount("https://", _RefusingRevoked(self._verify))
+            self._thread.session.mount("http://", _Patient())
+            self._thread.session.mount("https://", _Patient() if self._verify is True else _RefusingRevoked(self._verify))
         return self._thread.session
 
     def _while_alive(self, url: str, work: Callable[[], Any], give_up: Callable[[Any], None]) -> Any:
@@ -397,6 +432,9 @@ class Servers:
             if response.is_redirect:
                 raise BadRequest(f"{url} redirects to {response.headers['Location']}: connect to that server instead")
             self._has_answered = True
+            self._known_ways.add(server := url.partition("/v1/")[0])
+            if response.headers.get("Driftwell-Progress") == "none":
+                self._without_signs.add(server)
             if "Driftwell-Replay" in response.headers:
                 raise BeingRecomputed(_complaint(response))
             if stage := response.headers.get("Driftwell-Series"):
@@ -441,12 +479,15 @@ class RunRoutes:
             raise BadRequest(f"a URL cannot name the run {run!r}, so give its ID")
         self.pool = servers
         self.name, self.id = run, None
+        self.awaits_run = False  # Whether the pool had no default run when it was last asked.
 
     @property
     def url(self):
         return self.pool.url
 
     def fetch(self, file, route, *request, **options):
+        if self.id is None and self.awaits_run and request[:1] != (CURRENT,):
+            self.fetch(io.BytesIO(), "status", CURRENT)  # Or a retry of the request could be about a later run.
         run = self.id or self.name
         path = f"/v1/runs/{quote(run, safe='')}/{route}" if run else f"/v1/{route}"
         headers = self.pool.fetch(file, path, *request, **options)

@@ -16,7 +16,7 @@ import numpy as np
 from .answers import Answer, Expansion, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .files import whole_file
-from .quantities import lengths_in, refuse_units
+from .quantities import lengths_in, refuse_units, without_unit
 from .servers import BeingRecomputed, ForkSafeLock, decoded
 from .units import dimensions_of
 
@@ -40,7 +40,7 @@ def id_list(ids: Any) -> Any:
     """The body that selects these IDs, or None to select by no IDs."""
     if ids is None:
         return None
-    if isinstance(ids := decoded(ids), str):
+    if isinstance(ids := without_unit(decoded(ids)), str):
         return ids
     # A list never goes through NumPy, which would round one that mixes IDs above and below 2**63.
     if hasattr(ids, "__array__"):
@@ -81,7 +81,7 @@ def cut_list(cuts):
     """Spells {quantity: (low, high)} as the API does. None or an infinity leaves that side open."""
 
     def limit(value, open_end):
-        refuse_units(value)
+        value = without_unit(value)
         if value is None or value == open_end:
             return ""
         return str(-np.sign(open_end) * np.finfo(float).max if np.isinf(value) else value)
@@ -174,6 +174,8 @@ class Step:
         centre = peak.centres[0]
         # A cut refers to the selection's own frame, so it must not be moved to the frame that is being found.
         selection = dict(selection, sphere=(centre, radius))
+        if all(selection.get(name) is None for name in ("group", "debris", "not_group")):
+            selection["sources"] = None  # They have only helped to find the centre.
         if not selection.get("cut"):
             selection["centre"] = centre
         sphere = same_step.sums(**selection)

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from .errors import BadRequest, DriftwellError, NotAllowed, warn_of_doubt
-from .quantities import in_run_units, in_units_of_input, refuse_units
+from .quantities import in_run_units, in_units_of_input, refuse_units, without_unit
 from .run import connect, known_run
 from .servers import decoded, parse_address
 
@@ -129,7 +129,7 @@ def _variations(vary):
 
 
 def _whole_numbers(name, values):
-    array = np.asarray(values)
+    array = np.asarray(without_unit(values))
     if array.dtype.kind not in "iu" or (array < 0).any():
         raise BadRequest(f"{name} must be an array of whole numbers that are not negative")
     return array.astype(np.uint64)

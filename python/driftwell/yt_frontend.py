@@ -15,6 +15,7 @@ from yt.utilities.on_demand_imports import _h5py as h5py  # Its absence must not
 
 ROWS_AT_ONCE = 1 << 20
 MARGIN = 1.01  # yt leaves out a particle that lies on a face.
+ENDLESS = 1e9  # In widths of the domain.
 
 
 def _is_ours(path: str) -> bool:
@@ -54,6 +55,21 @@ def _cut_to_domain(make_region: Callable[..., Any], *args: Any, **kwargs: Any) -
     return region
 
 
+def _endless_by_default(sanitize_depth: Callable[[Any], Any], depth: Any) -> Any:
+    """A projection is by default one domain deep, about its own centre. That is everything only in a periodic box."""
+    is_default = isinstance(depth, tuple) and depth == (1, "1")
+    return sanitize_depth((ENDLESS, "1") if is_default else depth)
+
+
+class _ImagesOfOpenSpace(list[Any]):
+    """Each of yt's images adds itself to its dataset's `plots` before it is drawn. It would wrap the particles round
+    the domain, even one that is not periodic."""
+
+    def append(self, image: Any) -> None:
+        image.periodic = image.periodic and any(image.ds.periodicity)
+        super().append(image)
+
+
 class DriftwellDataset(GadgetHDF5Dataset):
     """A `bounding_box` still gives the periodic box that it gives without this class."""
 
@@ -77,6 +93,13 @@ class DriftwellDataset(GadgetHDF5Dataset):
     def _setup_classes(self) -> None:
         super()._setup_classes()
         self.region: Callable[..., Any] = functools.partial(_cut_to_domain, self.region)
+        self.plots: list[Any] = _ImagesOfOpenSpace()
+        if not any(self.periodicity):
+            self.coordinates.sanitize_depth = functools.partial(_endless_by_default, self.coordinates.sanitize_depth)
+
+    def _is_within_domain(self, point: Any) -> bool:
+        """Space goes on beyond the particles, so no centre is a mistake."""
+        return True
 
 
 class DriftwellDatasetWithUnits(DriftwellDataset, ArepoHDF5Dataset):

@@ -8,6 +8,7 @@ import pytest
 
 import driftwell
 from support.pool import Pool
+from support.runs import Runs
 from support.snapshots import Snapshot, write_hdf5
 from support.spheres import plummer
 
@@ -121,3 +122,19 @@ def test_what_it_cannot_know_is_refused(run: Any, galaxies: list[Any], start_poo
         rows.to_potential()
     pulls = [rows.to_potential(lambda points, time, k=k: -k * points).field((1, 2, 3), 0).acceleration for k in (0, 1)]
     assert (pulls[1] - pulls[0])[0] == pytest.approx([-1, -2, -3])
+
+
+def test_a_branch_gives_its_parents_steps_their_own_external_potentials(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=300", "--external", "plummer:mass=5,scale=30", "--name", "held",
+                           "--steps", 3, "--keep-every", 1, "--stay"))
+    runs.wait_for("held")
+    runs.operate("submit", "--branch", 2, "--name", "free", "--external", "none", "--steps", 4)
+    runs.wait_for("free")
+    free = driftwell.connect(runs.pool.servers[0].url, runs.pool.token, progress=False, run="free")
+    with pytest.raises(driftwell.BadRequest, match="computed with external potentials"):
+        free.series("expansion", 0, 2, scale=1).to_potential()
+    with pytest.raises(driftwell.BadRequest, match="change at step 2"):
+        free.series("expansion", 1, 3, scale=1).to_potential(lambda points, time: 0 * points)
+    own = free.series("expansion", 2, 4, scale=1)
+    pull = own.to_potential().field((300, 0, 0), own.times[1]).acceleration
+    assert pull[0, 0] == pytest.approx(free.at(3).field((300, 0, 0)).acceleration[0, 0], rel=0.05)

@@ -52,3 +52,27 @@ def test_the_entry_point_names_the_reader():
     declared = re.search(r'entry-points\."yt\.frontends"\]\n\w+ = "(.*):(.*)"', project)
     check = f"import {declared[1]} as module; assert not module.{declared[2]}._is_valid({str(ROOT / 'README.md')!r})"
     subprocess.run([sys.executable, "-B", "-c", check], cwd=ROOT / "python", check=True)
+
+
+PICTURES = """
+import sys, numpy as np, yt, driftwell.yt_frontend
+data = yt.load(sys.argv[1])
+field, pictures = ("PartType1", "particle_mass"), []
+for x, width in (0, 3), (0, 100), (30, 70), (500, 10):
+    plot = yt.ParticleProjectionPlot(data, "z", field, center=data.arr([x, 0, 8], "kpc"), width=(width, "kpc"))
+    pictures.append(np.nan_to_num(plot.frb[field].to("code_mass").v).reshape(8, 100, 8, 100).sum((1, 3)))
+np.save(sys.argv[2], pictures)
+for x in 40, 50:  # A newer yt would warn of each, and fail as it compares the warnings.
+    assert len(data.sphere(data.arr([x, 0, 0], "kpc"), (100, "kpc"))[field]) == 500
+"""
+
+
+def test_a_window_that_is_wider_than_the_particles_shows_them_in_their_places(tmp_path):
+    driftwell("evolve", "--ic", "collapse:n=500,radius=10", "--steps", 0, "--out", tmp_path / "out.hdf5")
+    subprocess.run([sys.executable, "-B", "-c", PICTURES, tmp_path / "out.hdf5", tmp_path / "pictures.npy"],
+                   cwd=ROOT / "python", check=True)
+    particles = read_hdf5(tmp_path / "out.hdf5")
+    for picture, (x, width) in zip(np.load(tmp_path / "pictures.npy"), [(0, 3), (0, 100), (30, 70), (500, 10)]):
+        true = np.histogram2d(particles.position[:, 1], particles.position[:, 0] - x, 8, [[-width / 2, width / 2]] * 2,
+                              weights=particles.mass)[0]
+        assert picture == pytest.approx(true), (x, width)
