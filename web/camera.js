@@ -106,7 +106,7 @@ export class Camera {
   #press(event) {
     const {key, target} = event;
     if (event.ctrlKey || event.metaKey || event.altKey || target.closest('dialog, select')) return;
-    if (key in ARROWS && target.closest('#sky, nav')) {
+    if (key in ARROWS && (target === document.body || target.closest('#sky, nav'))) {
       event.preventDefault();
       this.#move(event, ...ARROWS[key].map((sign) => sign * ARROW_PIXELS));
     }

@@ -1,4 +1,4 @@
-// Which run the page shows. It follows the pool's default run until the viewer chooses one.
+// Which run the page shows. It follows the pool's default run until the viewer chooses one, or a view of one.
 
 import {element, find} from './dom.js';
 

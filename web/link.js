@@ -9,6 +9,7 @@ export function readLink() {
     const values = (fields.get(name) || 'none').split(',').map(Number);
     return values.every(Number.isFinite) && values.length === (count ?? values.length) ? values : undefined;
   };
+  const flag = (name) => (['', '0', 'false'].includes(fields.get(name) ?? '') ? undefined : 1);
   const [step] = numbers('step', 1) ?? [], [width] = numbers('width', 1) ?? [], angles = numbers('angles', 2);
   return {
     run: /^[\w.-]+$/.exec(fields.get('run') ?? '')?.[0] ?? '',
@@ -17,10 +18,10 @@ export function readLink() {
     centre: numbers('centre', 3),
     width: width > 0 ? width : undefined,
     types: numbers('types'),
-    velocity: fields.get('velocity'),
+    velocity: flag('velocity'),
     follow: /^\d+(,\d+)*$/.exec(fields.get('follow') ?? '')?.[0].split(','),
     offset: numbers('offset', 3),
-    wide: fields.get('wide'),
+    wide: flag('wide'),
   };
 }
 

@@ -16,13 +16,15 @@ const HISTORY_REST_MS = 2500, HISTORY_POINTS = 240;
 const RUNS_REST_MS = 2000;
 const OFFLINE_AFTER_FAILURES = 5;
 
-const api = new Api(), sky = new Sky(api), pool = new PoolPanel(), linkDialog = new LinkDialog(api);
+// A newer run must not take the viewer's own view away.
+const stayWith = (id) => chooser.chosenId || chooser.choose(id);
+const api = new Api(), sky = new Sky(api, stayWith), pool = new PoolPanel(), linkDialog = new LinkDialog(api);
 const chooser = new RunChooser(() => {
   goneRun = null;
   wake();
 });
 let status = null, runs = [], commits = [], plotted = '', wake = () => {};
-// {id, text}: says which run has gone from under the viewer, until they click on that or choose another.
+// {id, name, text}: says which run has gone from under the viewer, until they click on that or choose another.
 let goneRun = null;
 
 function askForToken(complaint) {
@@ -50,11 +52,11 @@ function show(news) {
   status = isBehind ? {...news, step: status.step} : news;
   if (chooser.chosenId && status.run) chooser.choose(status.run.id);  // A link may have given its name.
   if (goneRun?.id === status.run?.id) goneRun = null;  // Its replacement has failed to start.
-  showSummary(status, goneRun?.text);
+  showSummary(status, goneRun);
   showPhases(status);
   pool.update(status);
   sky.update(status);
-  showInAddressBar({run: chooser.chosenId, ...sky.choices()});
+  showInAddressBar({run: chooser.chosenId || sky.tiedRunId, ...sky.choices()});
 }
 
 function openLink() {
@@ -71,7 +73,7 @@ const sayGone = ({name}) => `The run “${name}” has been deleted or replaced`
 function leaveMissingRun() {
   const {chosenId} = chooser;
   const text = chosenId === status?.run?.id ? sayGone(status.run) : `There is no run “${chosenId}”, or it has been deleted`;
-  goneRun = {id: chosenId, text};
+  goneRun = {id: chosenId, name: chosenId === status?.run?.id && status.run.name, text};
   chooser.choose('');
   sky.open({});
 }
@@ -79,7 +81,7 @@ function leaveMissingRun() {
 // The default run changes when a newer one begins, and also when the one on show goes. A run that is replaced lasts
 // until its replacement has computed a step.
 async function checkFormerDefault(former, successor) {
-  const notice = {id: former.id, text: `The run “${former.name}” is being replaced`};
+  const notice = {id: former.id, name: former.name, text: `The run “${former.name}” is being replaced`};
   const isReplaced = successor?.replaces === former.id;
   if (isReplaced) goneRun = notice;
   for (; isReplaced ? goneRun === notice : !chooser.chosenId; await sleep(RUNS_REST_MS)) {
@@ -109,7 +111,7 @@ function forgetOtherRun() {
 function goOffline(error, refusal) {
   if (error.status === 0) api.turnToLive();
   showOffline(api.isLive(refusal?.base) ? refusal : null, api.liveBase !== undefined);
-  pool.clear();
+  pool.forgetStates(api.isLive(refusal?.base));
   chooser.forgetStages();
 }
 

@@ -38,9 +38,12 @@ export class Sky {
   #liveRestMs = LIVE_REST_MS;
   #dirty = false;
   #wake = () => {};
+  #onTie;
 
-  constructor(api) {
+  // `onTie` is called when the viewer or a link has chosen something that makes sense only in the run on show.
+  constructor(api, onTie) {
     this.#pool = api;
+    this.#onTie = onTie;
     this.#wireControls();
     new ResizeObserver(() => this.#changed()).observe(this.#canvas);
     this.#keepUp();
@@ -63,9 +66,20 @@ export class Sky {
       if (shownRun) this.#linked = null;
       find('#types').replaceChildren();
       this.#changed();
+      this.#reportTie();
     }
     this.#doubts = String(doubtsOf(shownRun));
     this.#timeline.setKept(kept);
+  }
+
+  // The ID of the run on show if a step, a place or a galaxy of it has been chosen, and otherwise nothing.
+  get tiedRunId() {
+    const isTied = this.#timeline.step !== 'latest' || this.#camera.isSteered || this.#tracker.isFollowing;
+    return (isTied && !this.#linked && this.#run?.id) || '';
+  }
+
+  #reportTie() {
+    if (this.tiedRunId) this.#onTie(this.tiedRunId);
   }
 
   #dropPicture() {
@@ -129,6 +143,7 @@ export class Sky {
   // For all that the viewer does.
   #moved() {
     this.#tracker.forgetComplaint();
+    this.#reportTie();
     this.#changed();
   }
 
@@ -194,8 +209,10 @@ export class Sky {
         // The reason changes from one server to the next, so it is only the caption's tip.
         const caption = {textContent: `${shown}no new picture`, title: error.message};
         if (run === this.#run) Object.assign(find('#moment span'), caption);
+        const asked = this.#timeline.step;
         if (run === this.#run && [404, 410].includes(error.status)) this.#passOverStep();
-        await sleep(FAILURE_REST_MS);
+        if (asked === this.#timeline.step) await sleep(FAILURE_REST_MS);
+        else this.#dirty = true;
       }
       if (!this.#dirty) await Promise.race([sleep(restMs), new Promise((resolve) => (this.#wake = resolve))]);
       if (this.#dirty) await sleep(SETTLE_MS);
@@ -295,6 +312,7 @@ export class Sky {
     find('#moment em').textContent = [
       standing && `This step is not sound: ${standing.replace('_', ' ')}.`,
       missed?.shown === this.#timeline.step && `Step ${whole(missed.asked)} is not kept.`,
+      this.#timeline.step === 'latest' && this.#latest === step && 'The branch has not begun, so this is an earlier step.',
       this.#tracker.remark,
     ].filter(Boolean).join(' ');
     const colours = look.colours.map((colour) => `rgb(${colour})`);

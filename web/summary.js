@@ -34,12 +34,13 @@ function noticeFor(state, {run, waiting, waiting_for: awaited}) {
   return [headline, waiting, awaited.length && `It waits for ${listed(awaited, MAX_AWAITED_NAMES)}.`];
 }
 
-// `goneRun` says which run has gone from under the viewer, if one has.
+// `goneRun` has the `name` of a run that has gone from under the viewer, and a `text` that says so.
 export function showSummary(status, goneRun) {
   const {run, step, n, steps_per_hour: pace, servers, alerts} = status, state = stateOf(status);
   const notice = noticeFor(state, status);
-  const instead = run ? [`The page shows the newest run, “${run.name}”.`, ...notice] : ['The pool has no run now.'];
-  showState(state, ...(goneRun ? [goneRun, ...instead, 'Click here to close this.'] : notice));
+  const shown = run && run.name === goneRun?.name ? 'a new run of the same name' : `the newest run, “${run?.name}”`;
+  const instead = run ? [`The page shows ${shown}.`, ...notice] : ['The pool has no run now.'];
+  showState(state, ...(goneRun ? [goneRun.text, ...instead, 'Click here to close this.'] : notice));
   find('#doubts').hidden = doubtsOf(run).length === 0;
   find('#doubts').textContent = doubtsOf(run).join('\n');
   find('#stale').hidden = true;

@@ -122,7 +122,11 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
   for (const pb::Alert& alert : config.alerts()) {
     const pb::Run* run = is_about_a_runs_wishes(alert) ? find_run(config, alert.run()) : nullptr;
     const bool is_submitters = run && !run->submitter().empty() && run->id() != selected;
-    if (!is_submitters && alert.key() != thinning_alert(alert.run())) alerts.push_back(alert.text());
+    if (is_submitters || alert.key() == thinning_alert(alert.run())) continue;
+    const pb::Run* failed = alert.key() == failure_alert(alert.run()) ? find_run(config, alert.run()) : nullptr;
+    const bool needs_name = failed && failed->id() != selected && !failed->has_replay();
+    alerts.push_back(needs_name ? fmt::format("The run {} has failed: {}", failed->name(), alert.text())
+                                : alert.text());
   }
   std::ranges::move(thinning_alerts(config, selected), std::back_inserter(alerts));
   for (const pb::Run& run : config.runs()) {
