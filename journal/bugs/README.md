@@ -75,6 +75,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [A second revocation marked a sound run, if the first had been undone](closed/revocation-after-an-undo-marked-a-sound-run.md)
 - [Snapshots that were due of false steps kept `revoke` from mending a run](closed/due-snapshots-block-a-mend.md)
 - [A hostile leader's holds on single steps stayed until their run was deleted](closed/invented-holds-outlast-a-revocation.md)
 - [A hostile leader could leave the pool's clock just short of its overflow](closed/clock-near-its-overflow.md)
@@ -402,6 +403,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [A series' row named a step that was gone, and `history` did not wait](closed/row-named-a-step-that-was-gone.md)
+- [A long `bound` lost its step, and its series kept beginning again](closed/long-query-lost-its-step.md)
 - [A stripped group left the list, and its nucleus had its mass](closed/merged-groups-come-back.md)
 - [Some queries timed out under the full load](closed/some-queries-time-out.md)
 - [The columns of a list were mixed, and exact IDs in floating point were refused](closed/columns-of-a-list-were-mixed.md)
@@ -504,6 +507,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Signs of life ended long queries, in a current Python and behind a reverse proxy](closed/signs-of-life-ended-long-queries.md)
 - [Under `ulimit -v`, one token could keep other researchers out](closed/one-token-takes-all-threads.md)
 - [A large `ulimit -s` stopped a server](closed/large-stacks-stopped-a-server.md)
 - [Three small answers differed from the promises](closed/refusals-that-differed-from-the-promises.md)
@@ -517,6 +521,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [The page's view turned to another run](closed/page-turned-to-another-run.md)
+- [IDs that yt had read could not be given back, and `frame` refused `sources`](closed/arrays-from-yt-were-not-taken.md)
+- [`to_potential` forgot a parent's external potentials](closed/potential-forgot-the-parents-halo.md)
+- [Plots through the reader for yt wrapped round, or left particles out](closed/yt-plots-wrapped-round.md)
+- [`query --out` wrote JSON or PNG into a file named `.h5`](closed/query-misnamed-its-files.md)
+- [Clients left the only server that they could reach, and stayed with one that could not answer](closed/client-left-its-only-server.md)
+- [`export` wrote another run after its server had died](closed/export-wrote-another-run.md)
 - [The page froze, missed replacements and named dead servers](closed/page-on-slow-runs.md)
 - [A branch's energy error counted the change of physics](closed/branchs-energy-error-was-its-parents.md)
 - [The clients changed some selections without a word](closed/clients-changed-a-selection.md)
@@ -692,6 +703,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [A new run with an ID that release 0.7 had deleted wrote over that run's snapshots](closed/id-that-0-7-deleted-came-back.md)
+- [A series joined two releases' answers](closed/series-joined-two-releases.md)
 - [Early in an upgrade from 0.6, `leave` was refused for an upgraded server with a deleted run's snapshot](closed/leave-was-refused-early-in-an-upgrade.md)
 - [One command of a newer program left a pool dead after its upgrade](closed/new-order-to-an-old-pool.md)
 - [No test upgraded a live pool across a change of the protocol](closed/no-test-of-an-upgrade.md)

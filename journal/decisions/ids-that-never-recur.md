@@ -21,13 +21,12 @@ These were judged by reading, and were not measured.
 
 A client reads how many runs the pool has counted, and hashes the next number into its ID. An earlier run with that ID must have had at least that number.
 The pool lists the last 256 IDs that have gone, and notes the highest number that has dropped off this list. An ID is new if it is not listed and its number is higher than that.
-Until something has dropped off, any unlisted ID is new, so older clients work. The note never passes 4 kB.
+Until something has dropped off, any unlisted ID is new, so older clients work. The exception is a pool in which [release 0.7 has deleted a run](../bugs/closed/id-that-0-7-deleted-came-back.md). The note never passes 4 kB.
 
 Every cache of answers also has the step's digest in its keys (`cache_key`), so that no answer rests on the ID alone.
 
 ## What is still trusted
 
-- Releases up to 0.7 listed no IDs. An older client could still repeat the ID of a run that they deleted, until the 257th deletion.
 - A client that may choose any ID could compute one from a future number on purpose, and use it twice with 256 deletions between.
 - The list is a note of the leader, so a hostile leader can drop it.
 

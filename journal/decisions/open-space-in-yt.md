@@ -37,7 +37,7 @@ So for a system about the origin, a file that yt plots must give every script sh
 | All coordinates shifted into a wide box | Right | Every script gets wrong positions without a word |
 
 The tester measured the rows for SWIFT, the unused type and the shift. We once wrote that only false particles could widen the domain, and that they fail. They do not fail in an unused type, but yt and a script pick groups by the same test, `startswith("PartType")`, so they cannot be shown to the one and hidden from the other.
-Passing for one of yt's own formats, which have any domain, would end split snapshots and the argument `bounding_box`, which our guides have told users to give. We read that in yt's source, and did not try it.
+Passing for one of yt's own formats, which have any domain, would end split snapshots and the argument `bounding_box`, which our guides have told users to give. [A later trial](../bugs/open/plain-yt-wraps-round.md) confirmed that.
 
 ## What we did
 
