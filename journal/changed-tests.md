@@ -736,3 +736,8 @@ The test now also waits for that second line. It still asks once, and still dema
 - Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
 
 Review: pending.
+
+## The dying server of `test_an_answer_that_breaks_off_is_not_joined_to_the_next` also gives the current status
+
+`query` now asks for `/v1/status?current=1` first, to settle its run. The stand-in cut off every answer but that to the bare `/v1/status`, so the command left it before its query, and rightly succeeded elsewhere.
+It now answers both forms, and cuts off the query's answer as before. The assertions are unchanged. Review: pending

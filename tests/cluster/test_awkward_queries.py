@@ -32,7 +32,7 @@ def test_an_answer_that_breaks_off_is_not_joined_to_the_next(start_pool, tmp_pat
     pool = start_pool("--ic", "plummer:n=100", "--steps", 0, "--stay")
     pool.wait_for_step(0)
     half = Answer(200, {"Content-Length": 2_000_000}, bytes(1_000_000))
-    with stand_in(lambda target: json_answer({}) if target == "/v1/status" else half) as dying:
+    with stand_in(lambda target: json_answer({}) if target.startswith("/v1/status") else half) as dying:
         listing = pool.dir / "servers.json"
         first, *others = json.loads(listing.read_text())
         listing.write_text(json.dumps([{**first, "url": dying}, *others]))
