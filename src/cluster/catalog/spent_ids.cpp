@@ -50,6 +50,9 @@ bool may_be_spent(const pb::ClusterConfig& config, RunId id, uint64_t least_numb
   const SpentIds spent = spent_ids_in(config);
   // A number that has not come up yet would still pass when the run itself has been forgotten.
   if (least_number > config.runs_submitted() + 1) return true;
+  // Releases up to 0.7 listed no IDs, so any that follows from no number may be that of a run which they deleted.
+  const auto listed = std::ranges::count_if(config.runs(), [](const pb::Run& run) { return run.number() != 0; });
+  if (least_number == 0 && spent.runs.size() + listed < config.runs_submitted()) return true;
   return std::ranges::count(spent.runs, id, &SpentIds::Run::id) > 0 ||
          (spent.highest_forgotten != 0 && least_number <= spent.highest_forgotten);
 }

@@ -41,6 +41,14 @@ TEST_F(SpentIdsTest, AnyNewIdPassesUntilOneHasBeenForgotten) {
   EXPECT_TRUE(may_be_spent(config, 7, 0));
 }
 
+TEST_F(SpentIdsTest, AnIdNeedsItsNumberIfAnEarlierReleaseHasDeletedARun) {
+  *config.add_runs() = submit(5);
+  EXPECT_FALSE(may_be_spent(config, 7, 0));
+  submit(7);  // It has gone without a note.
+  EXPECT_TRUE(may_be_spent(config, 7, 0));
+  EXPECT_FALSE(may_be_spent(config, 8, next_number()));
+}
+
 TEST_F(SpentIdsTest, AnUploadOutlastsTheDeletionOfAllEarlierRunsAndOfManyLaterOnes) {
   std::vector<pb::Run> earlier;
   for (RunId id = 100; id < 900; ++id) earlier.push_back(submit(id));
