@@ -182,3 +182,20 @@ def test_a_row_names_its_step_in_the_header_only_if_that_stays(start_pool):
     assert runs.ask("past", "steps/1/sums").status == 410
     rows = [runs.ask("past", f"series/{name}?step={step}") for step in (0, 1)]
     assert [(json.loads(row.body)["step"], row.headers["Driftwell-Step"]) for row in rows] == [(0, "0"), (1, None)]
+
+
+def test_series_that_follow_a_run_leave_room_for_every_other_token(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=100", "--name", "long", "--steps", 1, "--keep-every", 1, "--servers", 2,
+                           "--stay"))
+    runs.wait_for("long")
+
+    def order_as(name, count, last):
+        token = runs.operate("token", name).stdout.strip()
+        run = client.connect(runs.pool.servers[0].url, token, progress=False)
+        return [run.series("sums", 1, last, sphere=(0, 0, 0, 1e3 + number), wait=False) for number in range(count)]
+
+    with ThreadPoolExecutor(4) as threads:  # Each server has more of these than threads for them.
+        waiting = sum(threads.map(lambda number: order_as(f"reader-{number}", 16, 2), range(20)), [])
+    assert list(order_as("ada", 1, 1)[0].result().steps) == [1]
+    runs.operate("resume", "--steps", 2)
+    assert [list(series.result().steps) for series in waiting] == [[1, 2]] * len(waiting)

@@ -50,10 +50,12 @@ def test_a_series_that_goes_on_or_is_ordered_again_has_only_new_rows(tmp_path, m
 
 def test_rows_that_cannot_be_computed_again_stay(tmp_path, monkeypatch):
     with old_pool("0.6", tmp_path, "abc", monkeypatch) as labs:
-        labs.operate("submit", "--ic", "plummer:n=300", "--steps", 1, "--keep-every", 1, "--physics-version", 10)
-        wait_for_step(labs, 1)
-        path = order(labs, "group=99&to=2", "sums")  # Later releases refuse a group that has never existed.
-        old = wait_until(lambda: len(rows := masses(labs, path + "?partial=true")) == 2 and rows, "two rows")
+        labs.operate("submit", "--ic", "collapse:n=1000", "--substeps", 100, "--steps", 6, "--keep-every", 6)
+        wait_for_step(labs, 6)
+        late_clump = max(get_json(labs, "/v1/steps/6/groups")["ids"])
+        assert late_clump > 10**12, "later releases have no such IDs"
+        path = order(labs, f"group={late_clump}&from=6&to=7", "sums")
+        old = wait_until(lambda: masses(labs, path + "?partial=true"), "a row")
         upgrade(labs, monkeypatch, kill)
         failure = answer_to(labs, path)
         assert failure.status == 400 and b"partial=true gives the rows of an earlier release" in failure.body

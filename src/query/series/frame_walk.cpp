@@ -6,6 +6,7 @@
 #include "cluster/catalog/standing.h"
 #include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
+#include "query/series/params.h"
 
 namespace driftwell {
 namespace {
@@ -80,7 +81,7 @@ FrameWalk::FrameWalk(const PoolAccess& pool, Room& room, const pb::SeriesDefinit
   if (const std::optional<Step> since = reference_step_of(series)) reference_ = Replay{*since, *since};
 }
 
-void FrameWalk::run() {
+bool FrameWalk::run() {
   while ((!missing_.empty() || replay_) && !asker_.cancellation->cancelled()) {
     try {
       advance();
@@ -90,7 +91,19 @@ void FrameWalk::run() {
       hooks_.on_waiting(error.what());
       pool_.watch.sleep(kPauseAfterFailure);
     }
+    if (hooks_.are_others_waiting() && may_make_way()) return false;
   }
+  return !asker_.cancellation->cancelled();
+}
+
+// A replay would end with its walk, so it is seen through.
+bool FrameWalk::may_make_way() const {
+  if (missing_.empty() || replay_) return false;
+  const PoolView view = pool_.watch.view()->for_run(pool_.run);
+  const Step end = std::max(view.history().end(), Step{view.run().first_step()});
+  if (step_of_row(series_, *missing_.begin()) >= end) return true;
+  const bool replays_reference = reference_ && reference_->last < end && !is_stored(view, reference_->last);
+  return !replays_reference && pool_.watch.now() - began_ > series_params::kTurnOfAWalk;
 }
 
 void FrameWalk::advance() {

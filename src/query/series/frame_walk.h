@@ -19,15 +19,16 @@ class FrameWalk {
   struct Hooks {
     std::function<void(uint32_t row, const Bytes& contents)> store;
     std::function<void(std::string)> on_waiting;  // Gets the reason in words, or nothing when the walk goes on.
+    std::function<bool()> are_others_waiting;     // For its thread.
   };
 
   // Keeps the references.
   FrameWalk(const PoolAccess& pool, Room& room, const pb::SeriesDefinition& series, const RowFile& rows, Asker asker,
             Hooks hooks);
 
-  // Returns when no row is missing, or the asker has been cancelled. It waits through the pool's faults. Throws an
-  // HttpError if the series cannot be made, and what `store` throws.
-  void run();
+  // Returns true when no row is missing, and false if the asker has been cancelled or the walk makes way for others.
+  // It waits through the pool's faults. Throws an HttpError if the series cannot be made, and what `store` throws.
+  bool run();
   // Ends the replay for which it waits, unless somebody else wants that too.
   void call_off_replay();
 
@@ -40,6 +41,7 @@ class FrameWalk {
     Instant renew_at{};
   };
 
+  bool may_make_way() const;
   void advance();
   bool hold_reference(const PoolView& view);
   void note_setback(const std::string& why);
@@ -65,6 +67,7 @@ class FrameWalk {
   const Hooks hooks_;
 
   std::set<uint32_t> missing_;
+  const Instant began_ = pool_.watch.now();
   Instant survey_at_{};  // When to look at all missing rows again, while a replay is under way.
   std::optional<Replay> replay_;
   uint64_t longest_stretch_;  // It is halved when a stretch is refused or fails, and doubled when one succeeds.

@@ -95,8 +95,7 @@ std::string SeriesHandover::spread_orders(const Leaver& leaver, const std::set<S
 uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<ServerId>& stayers) {
   const ViewPtr view = pool_.watch.view();
   std::vector<SeriesOrder> orders = orders_.undeleted();
-  auto open = static_cast<uint64_t>(
-      std::ranges::count(orders, State::OPEN, [](const SeriesOrder& order) { return order.state.stage(); }));
+  uint64_t reopened = count_reopened(orders);
   // Clients get a series as soon as any two servers have all of it, which can be before its keepers are named.
   for (SeriesOrder& order : orders) {
     if (order.state.stage() != State::OPEN || std::ranges::count(order.state.keepers(), leaver.id) > 0 ||
@@ -121,9 +120,9 @@ uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<Server
     // would that of a server whose rows a revocation has voided.
     const bool are_lost = leaver.is_down ? keeper_.count_missing_rows(order, servers, 1) > 0
                                          : keeper_.count_rows_on(order, leaver.id) == 0;
-    if (order.state.stage() == State::WHOLE && lacks > 0 && open < kOfThePool.open) {
+    if (order.state.stage() == State::WHOLE && lacks > 0 && reopened < kMaxReopened) {
       keeper_.reopen(order.state);
-      ++open;
+      ++reopened;
     }
     if (!are_lost) missing += lacks;
   }

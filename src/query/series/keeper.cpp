@@ -39,7 +39,21 @@ std::vector<ServerId> sources_of(const pb::ClusterConfig& config, const State& s
   return servers;
 }
 
+// How many of the first rows are about steps that have been committed.
+uint32_t count_committed_rows(const PoolView& view, const pb::SeriesDefinition& series) {
+  const pb::Run* run = find_run(*view.config, series.run());
+  const uint64_t end = run ? std::max(history_of(view.histories, run->id()).end().value, run->first_step()) : 0;
+  if (end <= series.first_step()) return 0;
+  return static_cast<uint32_t>(std::min<uint64_t>(series.rows(), (end - 1 - series.first_step()) / series.every() + 1));
+}
+
 }  // namespace
+
+uint64_t count_reopened(std::span<const SeriesOrder> orders) {
+  return std::ranges::count_if(orders, [](const SeriesOrder& order) {
+    return order.state.stage() == State::OPEN && !order.state.keepers().empty();
+  });
+}
 
 uint64_t room_for_rows(Room& room, const fs::path& folder) {
   std::error_code unknown;
@@ -66,7 +80,7 @@ SeriesKeeper::SeriesKeeper(const PoolAccess& pool, Room& room, OrderBook& orders
 
 void SeriesKeeper::keep_up() {
   while (!pool_.watch.stopped()) {
-    orders_.await_change(review_at_.empty() ? kCompareOrdersEvery : kReviewEvery / 2);
+    orders_.await_change(reviews_.empty() ? kCompareOrdersEvery : kReviewEvery / 2);
     try {
       if (const ViewPtr view = pool_.watch.view(); pool_.commands.is_following(*view)) review_all(*view);
       orders_.keep_up();
@@ -83,7 +97,7 @@ void SeriesKeeper::review_all(const PoolView& view) {
     const SeriesOrder order = orders_.find(id);
     return order.definition && order.state.stage() == State::OPEN;
   };
-  std::erase_if(review_at_, [&](const auto& entry) { return !is_open(entry.first); });
+  std::erase_if(reviews_, [&](const auto& entry) { return !is_open(entry.first); });
   std::erase_if(computations_, [](const auto& entry) { return entry.second.is_over.load(); });
   for (auto& [id, computation] : computations_) {
     const SeriesOrder order = orders_.find(id);
@@ -93,8 +107,8 @@ void SeriesKeeper::review_all(const PoolView& view) {
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
-  size_t may_reopen = is_time_to_tidy && review_at_.size() < kOfThePool.open / 2 ? kReopenedAtOnce : 0;
   const std::vector<SeriesOrder> orders = orders_.undeleted();
+  size_t may_reopen = is_time_to_tidy && count_reopened(orders) < kMaxReopened / 2 ? kReopenedAtOnce : 0;
   for (const SeriesOrder& order : orders) {
     try {
       if (is_revoked_token_(order.definition->owner())) {
@@ -109,6 +123,7 @@ void SeriesKeeper::review_all(const PoolView& view) {
       spdlog::debug("Series {} will be reviewed later: {}", series_id_text(order.state.id()), error.what());
     }
   }
+  start_waiting_walks();
   if (!is_time_to_tidy) return;
   tidy_at_ = pool_.watch.now() + kTidyEvery;
   tidy(view.self, kSpareCopyLasts);
@@ -237,11 +252,15 @@ void SeriesKeeper::fail(State state, const HttpError& why) {
 
 void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   const SeriesId id = order.state.id();
-  const bool is_new = !review_at_.contains(id);
-  if (!is_new && pool_.watch.now() < review_at_[id]) return;
+  const bool is_new = !reviews_.contains(id);
+  Review& next = reviews_[id];
+  const Demand demand{count_committed_rows(view, *order.definition), order.state.serial(),
+                      distrust_checksum(*view.config)};
+  if (!is_new && pool_.watch.now() < next.due + (next.met == demand ? kIdleReviewEvery : Duration{})) return;
+  next.met.reset();
   const std::vector<ServerId> servers = ranking(*view.config, order.state);
   const ptrdiff_t rank = std::ranges::find(servers, view.self) - servers.begin();
-  review_at_[id] = pool_.watch.now() + std::max<ptrdiff_t>(rank * rank, 1) * kReviewEvery;
+  next.due = pool_.watch.now() + std::max<ptrdiff_t>(rank * rank, 1) * kReviewEvery;
   if (is_new && rank > 0) return;  // The order may not have reached the others yet.
 
   std::vector<std::pair<ServerId, uint32_t>> before;  // Each with the number of its rows.
@@ -252,8 +271,16 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   const auto own = before.size() < kKeepers && rank < std::ssize(servers) ? call(view.self, id) : std::nullopt;
   const bool is_keeper = own && !own->is_unfit();
   if (computations_.contains(id) && !(is_keeper && before.empty())) computations_[id].asker.cancellation->cancel();
+  const auto has_all_so_far = [&](uint32_t held) {
+    return held >= demand.committed_rows && demand.committed_rows < order.definition->rows() &&
+           order.state.release() == number_of_this_release();
+  };
+  if (std::ranges::all_of(before, has_all_so_far, &std::pair<ServerId, uint32_t>::second) &&
+      (!is_keeper || has_all_so_far(count_rows(own->held()))))
+    next.met = demand;
+  if (!is_keeper || !before.empty()) std::erase(waiting_walks_, id);
   if (!is_keeper) return;
-  review_at_[id] = pool_.watch.now() + kReviewEvery;
+  next.due = pool_.watch.now() + kReviewEvery;
 
   const std::shared_ptr<RowFile> rows = rows_of(order);
   if (before.empty()) {
@@ -263,20 +290,9 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
       if (!order.state.keepers().empty()) gather(order, {});
       return;
     }
-    Computation& computation = computations_[id];
-    computation.asker.user = order.definition->owner();
-    computation.asker.is_series = true;
-    computation.revocations = rows->salt();
-    computation.generation = generation_of(order.state);
-    computation.thread = pool_.watch.threads().start([this, order, &computation] {
-      try {
-        compute(order, computation.asker);
-      } catch (const std::exception& error) {
-        note_waiting(order.state.id(), error.what());
-      }
-      computation.is_over = true;
-    });
-    return;
+    const bool would_only_wait = next.met && are_walks_waiting_;
+    if (!would_only_wait && std::ranges::count(waiting_walks_, id) == 0) waiting_walks_.push_back(id);
+    return start_waiting_walks();
   }
   const auto [computer, its_rows] = before.front();
   if (its_rows != count_rows(own->held())) copy_from(computer, id, *rows, kReviewEvery);
@@ -288,6 +304,28 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   whole.add_keepers(computer);
   whole.add_keepers(view.self);
   orders_.publish(whole);
+}
+
+void SeriesKeeper::start_waiting_walks() {
+  for (; !waiting_walks_.empty() && computations_.size() < kMaxWalks; waiting_walks_.pop_front()) {
+    const SeriesOrder order = orders_.find(waiting_walks_.front());
+    if (!order.definition || order.state.stage() != State::OPEN) continue;
+    DW_CHECK(!computations_.contains(order.state.id()));
+    Computation& computation = computations_[order.state.id()];
+    computation.asker.user = order.definition->owner();
+    computation.asker.is_series = true;
+    computation.revocations = distrust_checksum(*pool_.watch.view()->config);
+    computation.generation = generation_of(order.state);
+    computation.thread = pool_.watch.threads().start([this, order, &computation] {
+      try {
+        compute(order, computation.asker);
+      } catch (const std::exception& error) {
+        note_waiting(order.state.id(), error.what());
+      }
+      computation.is_over = true;
+    });
+  }
+  are_walks_waiting_ = !waiting_walks_.empty();
 }
 
 void SeriesKeeper::compute(const SeriesOrder& order, const Asker& asker) {
@@ -317,9 +355,7 @@ void SeriesKeeper::replace_rows(SeriesOrder order, const Asker& asker) {
     order.state.set_is_superseded(true);
     return reopen(order.state);
   }
-  const Step end = std::max(view.history().end(), Step{view.run().first_step()});
-  uint32_t count = 0;
-  while (count < series.rows() && step_of_row(series, count) < end) ++count;
+  const uint32_t count = count_committed_rows(view, series);
 
   State next = order.state;
   next.set_release(number_of_this_release());
@@ -350,18 +386,18 @@ bool SeriesKeeper::walk(const SeriesOrder& order, uint32_t count, RowFile& rows,
   pb::SeriesDefinition part = *order.definition;
   part.set_rows(count);
   FrameWalk frames(pool_, room_, part, rows, asker,
-                   {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id)});
-  bool has_failed = false;
+                   {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id),
+                    [this] { return are_walks_waiting_.load(); }});
+  bool is_done = false;
   try {
-    frames.run();
+    is_done = frames.run();
   } catch (const HttpError& error) {
     pool_.watch.throw_if_stopped();
     fail(order.state, error);
-    has_failed = true;
   }
   // The server that takes over an open series needs the same replay.
   if (orders_.find(id).state.stage() != State::OPEN) frames.call_off_replay();
-  return !has_failed && !asker.cancellation->cancelled();
+  return is_done;
 }
 
 SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Wanted& wanted) {

@@ -6,6 +6,8 @@
 // A whole series is opened again when a keeper has lost rows, stays away or has left, and so gets a second copy back.
 #pragma once
 
+#include <deque>
+
 #include "query/series/order_book.h"
 #include "query/series/row_file.h"
 
@@ -13,6 +15,9 @@ namespace driftwell {
 
 // The most that all rows in this folder may take.
 uint64_t room_for_rows(Room& room, const std::filesystem::path& folder);
+
+// How many of them have been whole, and are open again.
+uint64_t count_reopened(std::span<const SeriesOrder> orders);
 
 // Any thread but the loop.
 class SeriesKeeper {
@@ -56,9 +61,23 @@ class SeriesKeeper {
     Threads::Handle thread;
   };
 
+  // What makes it worth looking at an open series again.
+  struct Demand {
+    uint32_t committed_rows = 0;
+    uint64_t serial = 0;
+    uint64_t revocations = 0;
+
+    bool operator==(const Demand&) const = default;
+  };
+  struct Review {
+    Instant due{};
+    std::optional<Demand> met;  // If the last one has found nothing to do.
+  };
+
   void keep_up();
   void review_all(const PoolView& view);
   void review(const PoolView& view, const SeriesOrder& order);
+  void start_waiting_walks();
   bool has_lost_a_copy(const PoolView& view, const SeriesOrder& order);
   void call_keepers(const std::vector<SeriesOrder>& orders);
   void scrub(const std::vector<SeriesOrder>& orders, ServerId self);
@@ -89,9 +108,11 @@ class SeriesKeeper {
   std::mutex mutex_;
   std::map<SeriesId, Copy> copies_;
   std::atomic<uint64_t> stored_bytes_ = 0;
+  std::atomic<bool> are_walks_waiting_ = false;
 
   // These are used by `thread_` alone.
-  std::map<SeriesId, Instant> review_at_;
+  std::map<SeriesId, Review> reviews_;
+  std::deque<SeriesId> waiting_walks_;  // For a place among the computations.
   std::map<SeriesId, Computation> computations_;
   Instant tidy_at_{};
   std::map<ServerId, Instant> silent_since_;  // The keepers that do not answer the leader.

@@ -345,8 +345,8 @@ pb::SeriesOrders OrderBook::ask_majority(const pb::SeriesOrders& question) const
   const Instant deadline = pool_.watch.now() + kPollTimeout;
   for (int attempt = 1;; ++attempt) {
     const ViewPtr view = pool_.watch.trusted_view();
-    // A question that changes nothing need not wait for the servers that are away.
-    const bool asks_few = attempt == 1 && question.orders().empty() && question.deletions().empty();
+    // Nothing waits for the servers that are away unless it needs them. They catch up by comparing their orders.
+    const bool asks_few = attempt == 1;
     pb::SeriesOrders answers = ask(question, targets_of(*view, asks_few ? Audience::working : Audience::everyone));
     if (is_majority(*view->config, {answers.servers().begin(), answers.servers().end()})) return answers;
     if (attempt == kAttempts || pool_.watch.now() > deadline) {

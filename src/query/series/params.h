@@ -14,7 +14,7 @@ constexpr uint64_t kUsualPixelsInAByte = 2;  // Of a PNG. One that is all noise 
 constexpr uint64_t kBytesInACall = 4 << 20;
 constexpr uint64_t kDiskPerSeries = 6;  // One token's rows on a server may take this part of its room for answers.
 
-// Every server has all definitions in memory, and each open series has a thread on one of them.
+// Every server has all definitions in memory.
 struct Quota {
   uint64_t open = 0;
   uint64_t stored = 0;
@@ -22,9 +22,12 @@ struct Quota {
   uint64_t row_bytes = 0;
 };
 constexpr Quota kOfAToken{.open = 16, .stored = 1000, .definition_bytes = 8 << 20, .row_bytes = 4 * kMaxBytes};
-constexpr Quota kOfThePool{.open = 256, .stored = 10'000, .definition_bytes = 64 << 20, .row_bytes = UINT64_MAX};
+constexpr Quota kOfThePool{.open = 4096, .stored = 10'000, .definition_bytes = 64 << 20, .row_bytes = UINT64_MAX};
 constexpr uint64_t kRoomForOtherTokens = 4;  // One token leaves this part of a server's room to the others.
 constexpr size_t kKeepers = 2;
+constexpr size_t kMaxWalks = 128;  // On one server. Each has a thread, so further series take turns with them.
+constexpr Duration kTurnOfAWalk = 10s;
+constexpr uint64_t kMaxReopened = 256;  // Whole series that are being copied again.
 
 constexpr Duration kCallTimeout = 20s;
 constexpr Duration kPollTimeout = 5s;
@@ -32,6 +35,7 @@ constexpr Duration kCompareOrdersEvery = 3s;
 // The server of rank r looks after an open series every r * r of these. So all servers together make about two calls
 // in that time, however many there are.
 constexpr Duration kReviewEvery = 1s;
+constexpr Duration kIdleReviewEvery = 30s;   // While a series has the row of every committed step.
 constexpr Duration kReservationLasts = 30s;  // From an order's admission until a majority has it, or never will.
 constexpr Duration kKeeperMayBeAway = 20s;   // As long as the repair of steps waits.
 constexpr Duration kHandoverStalls = 60s;    // If no row has been copied for so long.
