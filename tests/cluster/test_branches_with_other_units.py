@@ -57,3 +57,15 @@ def test_the_numbers_of_a_series_have_one_meaning(start_pool):
     for first in 0, 20:
         assert len(branch.series("sums", first, first + 10, 10, sphere=(0, 0, 0, 5)).steps) == 2
     assert branch.series("sums", 0, 30, 10).count.tolist() == [100] * 4
+
+
+def test_the_step_where_a_branch_parts_keeps_its_energies(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "a", "--steps", 2, "--keep-every", 1, "--stay"))
+    settings = runs.wait_for("a")
+    runs.operate("submit", "--branch", 2, "--name", "b", "--steps", 3, "--G", 2 * settings["G"],
+                 "--unit-mass", 2 * settings["units"]["mass_g"])
+    runs.wait_for("b")
+    own, shared = (package.connect(runs.pool.servers[0].url, runs.pool.token, run=name).history() for name in "ab")
+    assert list(shared.step) == [1, 2, 3]
+    for name in "time", "kinetic_energy", "potential_energy", "angular_momentum":
+        assert physical(shared, name)[:2] == pytest.approx(physical(own, name))

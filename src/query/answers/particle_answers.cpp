@@ -469,15 +469,15 @@ Answerer ask_download(Parameters& parameters) {
     if (!is_sound(reader.standing())) *header.mutable_standing() = reader.standing();
     for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
     const std::vector<Section> sections = sections_after(bookmark.value_or(0), reader.map());
-    // The stream takes the reader over, so the step is kept no longer than it is being sent.
-    const auto waiting = std::make_shared<std::optional<StepReader>>(reader);
-    const auto send_all = [waiting, header, sections, bookmark, transfer](const BodySink& sink) {
+    StepReader idle = reader;  // The response may outlast its sending.
+    idle.set_renewing(false);
+    const auto send_all = [idle, header, sections, bookmark, transfer](const BodySink& sink) {
       send_frame(sink, header.SerializeAsString());
       const auto send_batch = [&](std::span<const Bytes> batch) {
         for (const Bytes& packed : batch) send_frame(sink, packed);
       };
-      DW_CHECK(waiting->has_value());
-      StepReader section_reader = *std::exchange(*waiting, std::nullopt);
+      StepReader section_reader = idle;
+      section_reader.set_renewing(true);
       const pb::Version version = section_reader.map().version();
       for (const Section& section : sections) {
         section_reader.restrict_to(version, section.slices);

@@ -219,6 +219,15 @@ size_t length_of_page(const PoolView& view, const std::vector<const pb::Commit*>
 
 // Encodes one commit at a time, since a whole page takes several times as much memory as a tree of values as it does as
 // text.
+// The run whose units a commit's energies have. At the step where a branch parts, that is an ancestor of `origin`.
+const pb::Run& measurer_of(const PoolView& view, const pb::Run& origin, const pb::Commit& commit) {
+  if (commit.step() != origin.first_step()) return origin;
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    if (history_of(view.histories, run->id()).find({commit.step()}) == &commit) return *run;
+  }
+  return origin;
+}
+
 HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
   Bytes body = fmt::format(R"({{"run":{},"waiting":{},"commits":[)", json_text(describe_run(view)),
                            json_text(why_waiting(view)));
@@ -228,7 +237,9 @@ HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::C
     if (commit != commits.front()) body += ',';
     const Step step{commit->step()};
     const pb::Run& origin = run_with_step(*view.config, view.run(), step);
-    body += json_text(marked(commit_json(origin, *commit, {origin, units}), standing_of(doubts, step, step)));
+    Json json = commit_json(origin, *commit, {measurer_of(view, origin, *commit), units});
+    json["time"] = time_of(origin, step) * UnitChange(origin, units).time();
+    body += json_text(marked(std::move(json), standing_of(doubts, step, step)));
   }
   body += "]}\n";
   HttpResponse response{.body = std::move(body)};

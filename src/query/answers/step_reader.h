@@ -110,6 +110,9 @@ class StepReader {
     if (purpose_ != Purpose::passing) pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user, !is_newest_);
   }
 
+  // Turn it off for a copy that is only stored, and would keep the step for nobody.
+  void set_renewing(bool renews);
+
   Step step() const { return Step{commit_.step()}; }
   // Names the run that stores the step, which may be a replay, and the step's number there.
   StepKey key() const { return key_; }
