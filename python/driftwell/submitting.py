@@ -68,7 +68,7 @@ def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, ti
         if ic is None:
             ic = Path(folder, INPUT_NAME)
             _write_gadget(ic, columns, time)
-        flags = ["--pool", pool, "--ic", ic, "--scratch", folder, *_flags(dict(settings, vary=_variations(vary)))]
+        flags = ["--pool", pool, "--ic", ic, "--scratch", folder, *_flags(dict(settings, vary=_variations(vary) or None))]
         try:
             added = _run_program("submit", *flags, environment=environment)
         except DriftwellError as error:
@@ -178,6 +178,10 @@ def _flags(settings):
             yield from [flag] if value else []
         elif isinstance(value, str) or not np.iterable(value):
             yield f"{flag}={value}"
+        elif len(value := list(value)) == 0:  # To leave the flag out would keep what the input has.
+            if name != "external":
+                raise BadRequest(f"{name} is an empty list; give it a value, or leave it out")
+            yield f"{flag}=none"
         elif all(isinstance(item, str) for item in value):  # A flag that may be repeated.
             yield from (f"{flag}={item}" for item in value)
         else:

@@ -15,6 +15,7 @@ from yt.utilities.on_demand_imports import _h5py as h5py  # Its absence must not
 
 ROWS_AT_ONCE = 1 << 20
 MARGIN = 1.01  # yt leaves out a particle that lies on a face.
+SELECTORS_WITHOUT_VOLUME = "SliceSelector", "CuttingPlaneSelector", "RaySelector", "OrthoRaySelector", "PointSelector"
 ENDLESS = 1e9  # In widths of the domain.
 
 
@@ -70,6 +71,21 @@ class _ImagesOfOpenSpace(list[Any]):
         super().append(image)
 
 
+class _SelectorOfPoints:
+    """yt takes type 0 for a fluid, and selects it wherever its made-up kernel reaches. Here it is collisionless too."""
+
+    def __init__(self, selector: Any) -> None:
+        self._selector, self.is_all_data = selector, getattr(selector, "is_all_data", False)
+
+    def select_points(self, x: Any, y: Any, z: Any, _radii: Any) -> Any:
+        return self._selector.select_points(x, y, z, 0.0)
+
+
+def _read_as_points(read: Callable[..., Any], data_file: Any, fields: Any, selector: Any = None) -> Any:
+    has_volume = selector is not None and type(selector).__name__ not in SELECTORS_WITHOUT_VOLUME
+    return read(data_file, fields, _SelectorOfPoints(selector) if has_volume else selector)
+
+
 class DriftwellDataset(GadgetHDF5Dataset):
     """A `bounding_box` still gives the periodic box that it gives without this class."""
 
@@ -96,6 +112,12 @@ class DriftwellDataset(GadgetHDF5Dataset):
         self.plots: list[Any] = _ImagesOfOpenSpace()
         if not any(self.periodicity):
             self.coordinates.sanitize_depth = functools.partial(_endless_by_default, self.coordinates.sanitize_depth)
+
+    def create_field_info(self) -> None:
+        """yt calls this once it has made the index, which has the reader of the files."""
+        reader = self.index.io
+        reader._read_particle_data_file = functools.partial(_read_as_points, reader._read_particle_data_file)
+        super().create_field_info()
 
     def _is_within_domain(self, point: Any) -> bool:
         """Space goes on beyond the particles, so no centre is a mistake."""

@@ -213,3 +213,9 @@ def test_varied_units_and_masked_values_are_refused(start_pool, binary, monkeypa
     rows = np.ma.masked_greater(np.random.default_rng(0).normal(size=(50, 3)), 2)
     with pytest.raises(driftwell.BadRequest, match="masked"):
         driftwell.submit(list(rows), np.zeros((50, 3)), 1.0, pool=pool.dir, steps=0, softening=0.1, dt=1e-3, G=1)
+
+
+def test_an_empty_list_is_not_taken_for_a_setting_that_was_left_out():
+    assert list(driftwell.submitting._flags({"external": []})) == ["--external=none"]
+    with pytest.raises(driftwell.BadRequest, match="empty list"):
+        list(driftwell.submitting._flags({"softening": []}))

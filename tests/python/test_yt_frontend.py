@@ -76,3 +76,24 @@ def test_a_window_that_is_wider_than_the_particles_shows_them_in_their_places(tm
         true = np.histogram2d(particles.position[:, 1], particles.position[:, 0] - x, 8, [[-width / 2, width / 2]] * 2,
                               weights=particles.mass)[0]
         assert picture == pytest.approx(true), (x, width)
+
+
+GAS = """
+import sys, yt, driftwell.yt_frontend
+data = yt.load(sys.argv[1])
+yt.ParticleProjectionPlot(data, "z", ("PartType0", "particle_mass")).frb["PartType0", "particle_mass"]
+if "Density" not in str(data.field_list):  # Otherwise it has no kernel, and no slice can meet it.
+    assert len(data.slice(2, 0)["PartType0", "particle_mass"]) > 0
+print(len(data.sphere(data.arr([0, 0, 0], "code_length"), (0.5, "code_length"))["PartType0", "particle_mass"]))
+"""
+
+
+@pytest.mark.parametrize("flags", [["--G", 43007.1], ["--G", 1]], ids=["gadget", "other units"])
+def test_a_region_selects_gas_as_it_selects_other_particles(flags, tmp_path):
+    gas = blob(np.random.default_rng(2), 1000, 1, 0.5, [0, 0, 0])
+    gas.type[::2] = 0
+    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", gas), "--softening", 0.1, "--dt", 1e-4, *flags,
+              "--gas-as-collisionless", "--steps", 0, "--out", tmp_path / "out.hdf5")
+    done = subprocess.run([sys.executable, "-B", "-c", GAS, tmp_path / "out.hdf5"], cwd=ROOT / "python",
+                          capture_output=True, text=True)
+    assert done.stdout.split() == [str((np.linalg.norm(gas.position[::2], axis=1) < 0.5).sum())], done.stderr
