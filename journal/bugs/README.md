@@ -404,6 +404,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [A branch's history had one step in its parent's units](closed/history-kept-the-parents-units.md)
+- [Series that followed a run shut every other token out](closed/live-series-shut-others-out.md)
+- [One silent server stalled all series, and their keepers held up its removal](closed/silent-server-stalled-series.md)
 - [A series' row named a step that was gone, and `history` did not wait](closed/row-named-a-step-that-was-gone.md)
 - [A long `bound` lost its step, and its series kept beginning again](closed/long-query-lost-its-step.md)
 - [The reader of lists knew words, and no cells](closed/lists-had-no-cells.md)
@@ -524,6 +527,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [yt selected particles of type 0 outside a region, and `external=[]` was ignored](closed/yt-selected-gas-outside-a-region.md)
 - [The page's view turned to another run](closed/page-turned-to-another-run.md)
 - [IDs that yt had read could not be given back, and `frame` refused `sources`](closed/arrays-from-yt-were-not-taken.md)
 - [`to_potential` forgot a parent's external potentials](closed/potential-forgot-the-parents-halo.md)

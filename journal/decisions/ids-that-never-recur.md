@@ -27,7 +27,7 @@ Every cache of answers also has the step's digest in its keys (`cache_key`), so 
 
 ## What is still trusted
 
-- A client that may choose any ID could compute one from a future number on purpose, and use it twice with 256 deletions between.
+- An ID that release 0.8 took without a number, and that its client had drawn from a future one on purpose, can be used again after 256 deletions. Later releases list such IDs for good.
 - The list is a note of the leader, so a hostile leader can drop it.
 
 The tests are `tests/cluster/test_ids_never_recur.py` and `SpentIdsTest`.

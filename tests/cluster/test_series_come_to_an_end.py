@@ -1,6 +1,7 @@
 """An accepted series has its room and its inputs, and takes nothing from its owner's other work."""
 
 import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import driftwell as client
@@ -199,3 +200,16 @@ def test_series_that_follow_a_run_leave_room_for_every_other_token(start_pool):
     assert list(order_as("ada", 1, 1)[0].result().steps) == [1]
     runs.operate("resume", "--steps", 2)
     assert [list(series.result().steps) for series in waiting] == [[1, 2]] * len(waiting)
+
+
+def test_changes_to_orders_do_not_wait_for_a_server_that_is_away(tmp_path):
+    """To wait for it would take over two seconds for each of these."""
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", "plummer:n=100", "--steps", 0)
+        wait_for_step(labs, 0)
+        ada = client.connect(labs.servers["a"].url, labs.operate("token", "ada").stdout.strip(), progress=False)
+        with ThreadPoolExecutor(12) as threads:
+            list(threads.map(lambda radius: ada.series("sums", sphere=(0, 0, 0, radius)), range(1, 151)))
+        labs.servers["d"].signal(signal.SIGSTOP)
+        labs.operate("revoke", "token", "ada")
+        wait_until(lambda: not get_json(labs, "/v1/series")["series"], "the series to go")

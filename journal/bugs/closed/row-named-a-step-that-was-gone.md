@@ -10,4 +10,4 @@
 
 **The cost.** A program must take an old row's step from its body or its own request.
 
-**The test.** The last of `tests/cluster/test_series_come_to_an_end.py` and of `tests/cluster/test_long_polls.py`, and `AHistoryOfANamedRunWaitsThroughAChangeOfTheDefault`.
+**The test.** `test_a_row_names_its_step_in_the_header_only_if_that_stays`, `test_snapshots_do_not_end_the_wait_for_a_commit`, and `AHistoryOfANamedRunWaitsThroughAChangeOfTheDefault`.

@@ -10,4 +10,4 @@
 
 **The cost.** None. The reader relies on three more details of yt, which are the same in 4.1.4 and 4.4.2.
 
-**The test.** The last of `tests/python/test_yt_frontend.py`. That file also passed with Python 3.13.16, NumPy 2.5.4 and yt 4.4.2.
+**The test.** `test_a_window_that_is_wider_than_the_particles_shows_them_in_their_places` in `tests/python/test_yt_frontend.py`. That file also passed with Python 3.13.16, NumPy 2.5.4 and yt 4.4.2.

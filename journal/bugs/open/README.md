@@ -17,6 +17,11 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Some faults stop the run for longer than the promised gap](gaps-pass-their-bound.md)
 - [A plain invitation of release 0.6 or older stays valid for almost any host](old-invitations-pose-as-hosts.md)
 - [A signed read, upload or `trust-disks` counts once on each server](signature-counts-on-each-server.md)
+- [Without the package's reader, yt takes a snapshot for a periodic box](plain-yt-wraps-round.md)
+- [A snapshot in a server's folder has only the mark of its day, and `numpy.load` shows no mark](marks-that-are-not-seen.md)
+- [A server whose clock has not counted a pause answers from an old view](pause-that-a-clock-hides.md)
+- [Rows that release 0.6 wrote can be swapped unnoticed](rows-of-0-6-name-no-series.md)
+- [Series with long lists of IDs are refused within a token's limits](series-with-long-lists.md)
 - [A late release that names no pin ends a newer one](late-release-without-a-number.md)
 - [`leave --dir` leaves only one copy of an old step behind (open)](local-leave-makes-one-copy.md)
 - [A submitter who brings back a replaced run raises an alert for the whole pool (open)](submitters-recovered-run-raises-an-alert.md)

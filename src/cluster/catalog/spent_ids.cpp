@@ -10,6 +10,8 @@ namespace {
 
 // Has `highest_forgotten`, and then the ID and the number of each run.
 constexpr const char* kSpentIdsNote = "spent_ids";
+// Has the IDs that followed from no number.
+constexpr const char* kFreeIdsNote = "free_ids";
 
 struct SpentIds {
   struct Run {
@@ -32,7 +34,23 @@ SpentIds spent_ids_in(const pb::ClusterConfig& config) {
   return spent;
 }
 
+bool was_chosen_freely(const pb::ClusterConfig& config, RunId id) {
+  const auto note = config.notes().find(kFreeIdsNote);
+  if (note == config.notes().end()) return false;
+  for (ByteReader reader(note->second); reader.rest().size() >= sizeof id;) {
+    if (reader.get<RunId>() == id) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+void note_free_id(pb::ClusterConfig& config, RunId id) {
+  if (may_be_spent(config, id, 0)) return;
+  ByteWriter entry;
+  entry.put(id);
+  (*config.mutable_notes())[kFreeIdsNote] += entry.take();
+}
 
 void note_spent_id(pb::ClusterConfig& config, const pb::Run& run) {
   if (run.number() == 0 && !run.has_submission()) return;  // It is what a replay has left.
@@ -49,7 +67,7 @@ void note_spent_id(pb::ClusterConfig& config, const pb::Run& run) {
 bool may_be_spent(const pb::ClusterConfig& config, RunId id, uint64_t least_number) {
   const SpentIds spent = spent_ids_in(config);
   // A number that has not come up yet would still pass when the run itself has been forgotten.
-  if (least_number > config.runs_submitted() + 1) return true;
+  if (least_number > config.runs_submitted() + 1 || was_chosen_freely(config, id)) return true;
   // Releases up to 0.7 listed no IDs, so any that follows from no number may be that of a run which they deleted.
   const auto listed = std::ranges::count_if(config.runs(), [](const pb::Run& run) { return run.number() != 0; });
   if (least_number == 0 && spent.runs.size() + listed < config.runs_submitted()) return true;

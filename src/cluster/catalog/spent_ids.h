@@ -14,6 +14,9 @@ namespace driftwell {
 // A submission is refused if this many later ones have come and gone during its upload.
 constexpr size_t kSpentIdsListed = 256;
 
+// For a run that has been added with an ID that follows from no number. Its client may have drawn that from a number
+// which is still to come, so it is never forgotten. Such IDs pass only until a run has been, which bounds their count.
+void note_free_id(pb::ClusterConfig& config, RunId id);
 // For a run that leaves the list.
 void note_spent_id(pb::ClusterConfig& config, const pb::Run& run);
 // Whether a run that the pool does not list can have had this ID. `least_number` is 0 if the ID follows from none.

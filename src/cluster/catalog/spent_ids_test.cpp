@@ -49,6 +49,16 @@ TEST_F(SpentIdsTest, AnIdNeedsItsNumberIfAnEarlierReleaseHasDeletedARun) {
   EXPECT_FALSE(may_be_spent(config, 8, next_number()));
 }
 
+TEST_F(SpentIdsTest, AnIdThatWasChosenFreelyPassesWithNoLaterNumber) {
+  const pb::Run run = *config.add_runs() = submit(7);
+  note_free_id(config, 7);
+  config.clear_runs();
+  note_spent_id(config, run);
+  submit_and_delete(kSpentIdsListed);
+  EXPECT_TRUE(may_be_spent(config, 7, next_number()));
+  EXPECT_FALSE(may_be_spent(config, 8, next_number()));
+}
+
 TEST_F(SpentIdsTest, AnUploadOutlastsTheDeletionOfAllEarlierRunsAndOfManyLaterOnes) {
   std::vector<pb::Run> earlier;
   for (RunId id = 100; id < 900; ++id) earlier.push_back(submit(id));

@@ -15,6 +15,7 @@
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/snapshot_debts.h"
+#include "cluster/catalog/spent_ids.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
@@ -161,6 +162,8 @@ void CommandRunner::carry_out(const pb::Request& request, Findings findings) {
   }
   const CommandVerdict kept = verdict;  // A departure that is called off answers its requests, and forgets them.
   const pb::Reply reply = amend_as_others_allow(command);
+  if (command.has_submit() && reply.outcome() == pb::Reply::DONE && command.expected_settings().number() == 0)
+    note_free_id(lead_.replicator().amend(), command.submit().run().id());
   const bool needs_room = command.has_submit() || command.has_expect_run();
   if (reply.outcome() == pb::Reply::REFUSED && needs_room && !findings.has_fresh_disk_reports) {
     // The operator may just have made room. Every server reports its disk when it acknowledges an append.

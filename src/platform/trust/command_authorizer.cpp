@@ -34,7 +34,7 @@ bool is_id_new(const VerifiedRequest& request, const pb::Command& command, const
   const RunId id = command.submit().run().id();
   const pb::Run& origin = command.expected_settings();
   const bool is_derived = origin.id() != 0 && id == id_from_seed(request.signer, origin.id(), origin.number());
-  const bool must_be_derived = request.is_submitter && !config.deletions().empty();
+  const bool must_be_derived = origin.number() != 0 || (request.is_submitter && !config.deletions().empty());
   return (is_derived || !must_be_derived) &&
          (find_run(config, id) || !may_be_spent(config, id, is_derived ? origin.number() : 0));
 }

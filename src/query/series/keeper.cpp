@@ -108,11 +108,15 @@ void SeriesKeeper::review_all(const PoolView& view) {
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
   const std::vector<SeriesOrder> orders = orders_.undeleted();
+  std::optional<Instant> first_deletion;
   size_t may_reopen = is_time_to_tidy && count_reopened(orders) < kMaxReopened / 2 ? kReopenedAtOnce : 0;
   for (const SeriesOrder& order : orders) {
     try {
       if (is_revoked_token_(order.definition->owner())) {
-        if (view.leader == view.self) orders_.publish_deletion(order.state);
+        // A token can have a thousand, and the other series must not wait for them all.
+        if (!first_deletion) first_deletion = pool_.watch.now();
+        if (view.leader == view.self && pool_.watch.now() < *first_deletion + kReviewEvery)
+          orders_.publish_deletion(order.state);
       } else if (order.state.stage() == State::OPEN) {
         review(view, order);
       } else if (may_reopen > 0 && order.state.stage() == State::WHOLE && has_lost_a_copy(view, order)) {

@@ -50,8 +50,13 @@ void check_quota(const pb::ClusterConfig& config, std::span<const SeriesOrder> o
   }
   const Quota& most = of_token ? kOfAToken : kOfThePool;
   const char* const who = of_token ? "this token" : "the pool";
-  if (taken.stored > most.stored || taken.definition_bytes > most.definition_bytes ||
-      taken.row_bytes > most.row_bytes) {
+  if (taken.definition_bytes > most.definition_bytes) {
+    throw HttpError(
+        413,
+        "the series of {} may have lists of IDs and points of {} MiB in all, which leaves no room for this one; {}",
+        who, most.definition_bytes >> 20, advice_to_delete(config, others, owner));
+  }
+  if (taken.stored > most.stored || taken.row_bytes > most.row_bytes) {
     throw HttpError(413, "{} has {} series of about {} MiB, which leaves no room for this one; {}", who,
                     taken.stored - 1, (taken.row_bytes - order.estimated_bytes) >> 20,
                     advice_to_delete(config, others, owner));
