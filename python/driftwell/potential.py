@@ -178,7 +178,7 @@ class Expansions(Answer):
         self._parameters, self._run_units, self._stretches = parameters, units, stretches
 
     def _physics(self) -> list[dict[str, Any]]:
-        """That of each run which took a step between the first row and the last. A branch has its parent's early steps."""
+        """That of each run which took a step between the first row and the last, and so may be a parent."""
         first, last = self.steps[0], self.steps[-1]
         if first < self._stretches[0]["first_step"]:
             raise BadRequest(f"the run that computed step {first} has been deleted, so its physics is not known")
@@ -191,7 +191,7 @@ class Expansions(Answer):
         return [stretch["physics"] for stretch in taken]
 
     def to_potential(self, external: Optional[Pull] = None) -> EvolvingPotential:
-        """An expansion lacks external potentials. If these steps were computed with any, give `external(points, time)`, which
+        """An expansion lacks external potentials. If these steps had any, give `external(points, time)`, which
         returns their acceleration at points of shape (n, 3). A `sample` is weighted up to the whole selection."""
         if len(self.times) < 2:
             raise BadRequest("an evolving potential needs a series of at least two steps")

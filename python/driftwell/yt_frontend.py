@@ -111,7 +111,8 @@ class DriftwellDataset(GadgetHDF5Dataset):
         self.region: Callable[..., Any] = functools.partial(_cut_to_domain, self.region)
         self.plots: list[Any] = _ImagesOfOpenSpace()
         if not any(self.periodicity):
-            self.coordinates.sanitize_depth = functools.partial(_endless_by_default, self.coordinates.sanitize_depth)
+            geometry: Any = self.coordinates
+            geometry.sanitize_depth = functools.partial(_endless_by_default, geometry.sanitize_depth)
 
     def create_field_info(self) -> None:
         """yt calls this once it has made the index, which has the reader of the files."""

@@ -20,7 +20,8 @@ def test_a_member_that_is_revoked_again_under_another_title_marks_no_later_step(
         assert [run["name"] for run in get_json(labs, "/v1/runs?current=1")["runs"] if run["unconfirmed"]] == ["old"]
 
 
-@pytest.mark.parametrize("first, second, returns", [("lab", "lab", False), ("server", "lab", False), ("lab", "lab", True)])
+@pytest.mark.parametrize("first, second, returns",
+                         [("lab", "lab", False), ("server", "lab", False), ("lab", "lab", True)])
 def test_a_revocation_after_an_undo_marks_later_steps_only_if_the_member_was_back(first, second, returns, tmp_path):
     def compute(name):
         labs.operate("submit", "--ic", "plummer:n=100", "--name", name, "--steps", 3)

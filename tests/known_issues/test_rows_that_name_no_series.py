@@ -13,13 +13,14 @@ pytestmark = needs_old_releases
 def test_rows_of_release_0_6_are_not_served_for_another_series(tmp_path, monkeypatch):
     def order(radius):
         request = "a", f"/v1/series?query=sums&sphere=0,0,0,{radius}", b""
-        return json.loads(wait_until(lambda: (got := labs.request(*request)).status == 202 and got, "the order").body)["id"]
+        answer = wait_until(lambda: (got := labs.request(*request)).status == 202 and got, "the order")
+        return json.loads(answer.body)["id"]
 
     with old_pool("0.6", tmp_path, "abc", monkeypatch) as labs:
         labs.operate("submit", "--ic", "plummer:n=100", "--steps", 1, "--keep-every", 1, "--physics-version", 10)
         wait_for_step(labs, 1)
         few, every = order(5), order(10**6)
-        wait_until(lambda: {one["stage"] for one in get_json(labs, "/v1/series")["series"]} == {"whole"}, "whole series")
+        wait_until(lambda: {one["stage"] for one in get_json(labs, "/v1/series")["series"]} == {"whole"}, "both")
         true = get_json(labs, f"/v1/series/{few}")
         for server in labs.servers.values():
             server.kill()

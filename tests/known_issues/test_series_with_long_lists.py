@@ -11,7 +11,8 @@ def test_a_token_can_have_ten_series_of_the_longest_list(start_pool):
 
     def status_of_order(step):
         path = f"/v1/series?query=sums&from={step}&to={step}"
-        return wait_until(lambda: (got := pool.request(path, method="POST", body=ids).status) not in (429, 503) and got, path)
+        return wait_until(lambda: (got := pool.request(path, method="POST", body=ids).status) not in (429, 503)
+                          and got, path)
 
     statuses = {status_of_order(step) for step in range(1, 11)}
     assert 202 in statuses and statuses <= {202, 413}

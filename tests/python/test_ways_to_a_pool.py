@@ -47,7 +47,8 @@ def test_it_reads_past_any_number_of_signs_of_life(monkeypatch):
     def serve(listener):
         with listener.accept()[0] as connection:
             connection.recv(1 << 16)
-            connection.sendall(5000 * b"HTTP/1.1 100 Continue\r\n\r\n" + b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+            connection.sendall(5000 * b"HTTP/1.1 100 Continue\r\n\r\n")
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
 
     begin = http.client.HTTPResponse.begin
     if not hasattr(http.client, "_MAXINTERIMRESPONSES"):
