@@ -746,3 +746,8 @@ Review: pending.
 
 `query` now asks for `/v1/status?current=1` first, to settle its run. The stand-in cut off every answer but that to the bare `/v1/status`, so the command left it before its query, and rightly succeeded elsewhere.
 It now answers both forms, and cuts off the query's answer as before. The assertions are unchanged. Review: pending
+
+## The simulator's referee opens a series' rows with their generation
+
+The checksums of rows now have the release beside the order, so `series_clients.cpp` found no row in any file. It now opens them with `generation_of` the state, as it did with the order.
+It still demands two whole copies, of that very order. Review: pending

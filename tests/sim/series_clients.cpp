@@ -168,7 +168,7 @@ std::string SeriesClients::lack_of_rows() const {
       // Opening a file cuts off the rows that a revocation has voided, so a copy is opened.
       const std::filesystem::path copy = host.folder / "inspected.rows";
       copy_file(file, copy);
-      const RowFile::Subject subject{.series = std::stoull(series.id, nullptr, 16) + state.order()};
+      const RowFile::Subject subject{.series = std::stoull(series.id, nullptr, 16) + generation_of(state)};
       copies += RowFile(copy, series.rows, distrust_checksum(referee_.config()), subject).is_whole() ? 1 : 0;
       remove(copy);
     }
