@@ -66,6 +66,6 @@ def test_the_step_where_a_branch_parts_keeps_its_energies(start_pool):
                  "--unit-mass", 2 * settings["units"]["mass_g"])
     runs.wait_for("b")
     own, shared = (package.connect(runs.pool.servers[0].url, runs.pool.token, run=name).history() for name in "ab")
-    assert list(shared.step) == [1, 2, 3]
-    for name in "time", "kinetic_energy", "potential_energy", "angular_momentum":
-        assert physical(shared, name)[:2] == pytest.approx(physical(own, name))
+    assert list(shared.step) == [1, 2, 3] and shared.time[:2] == pytest.approx(own.time)
+    for name in "kinetic_energy", "potential_energy", "angular_momentum":
+        assert 2 * shared[name][:2] == pytest.approx(own[name])

@@ -24,7 +24,7 @@ def test_rows_of_release_0_6_are_not_served_for_another_series(tmp_path, monkeyp
         true = get_json(labs, f"/v1/series/{few}")
         for server in labs.servers.values():
             server.kill()
-        others = next(tmp_path.glob(f"?/series/{every}.rows")).read_bytes()
+        others = max((path.read_bytes() for path in tmp_path.glob(f"?/series/{every}.rows")), key=len)
         for path in tmp_path.glob(f"?/series/{few}.rows"):
             path.write_bytes(others)
         upgrade(labs, monkeypatch, kill)
