@@ -751,3 +751,9 @@ It now answers both forms, and cuts off the query's answer as before. The assert
 
 The checksums of rows now have the release beside the order, so `series_clients.cpp` found no row in any file. It now opens them with `generation_of` the state, as it did with the order.
 It still demands two whole copies, of that very order. Review: pending
+## The query service's tests shared a scratch folder
+
+`LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.
+Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
+
+Review: pending.
