@@ -6,6 +6,7 @@
 #include "cluster/catalog/standing.h"
 #include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
+#include "query/series/params.h"
 
 namespace driftwell {
 namespace {
@@ -80,7 +81,7 @@ FrameWalk::FrameWalk(const PoolAccess& pool, Room& room, const pb::SeriesDefinit
   if (const std::optional<Step> since = reference_step_of(series)) reference_ = Replay{*since, *since};
 }
 
-void FrameWalk::run() {
+bool FrameWalk::run() {
   while ((!missing_.empty() || replay_) && !asker_.cancellation->cancelled()) {
     try {
       advance();
@@ -90,7 +91,19 @@ void FrameWalk::run() {
       hooks_.on_waiting(error.what());
       pool_.watch.sleep(kPauseAfterFailure);
     }
+    if (hooks_.are_others_waiting() && may_make_way()) return false;
   }
+  return !asker_.cancellation->cancelled();
+}
+
+// A replay would end with its walk, so it is seen through.
+bool FrameWalk::may_make_way() const {
+  if (missing_.empty() || replay_) return false;
+  const PoolView view = pool_.watch.view()->for_run(pool_.run);
+  const Step end = std::max(view.history().end(), Step{view.run().first_step()});
+  if (step_of_row(series_, *missing_.begin()) >= end) return true;
+  const bool replays_reference = reference_ && reference_->last < end && !is_stored(view, reference_->last);
+  return !replays_reference && pool_.watch.now() - began_ > series_params::kTurnOfAWalk;
 }
 
 void FrameWalk::advance() {
@@ -208,6 +221,7 @@ void FrameWalk::read(uint32_t row) {
   try {
     StepReader reader(pool_, pool_.run, std::to_string(step.value), asker_,
                       pins ? StepReader::Purpose::reading : StepReader::Purpose::passing);
+    const std::shared_ptr<void> renewal = renew_pins_meanwhile();
     run_serially([&] { contents = compute_row(series_, reader, room_); });
   } catch (const HttpError& error) {
     is_slow_ |= pool_.watch.now() - began > kSlowRow;
@@ -225,6 +239,30 @@ void FrameWalk::read(uint32_t row) {
   missing_.erase(row);
   failures_ = setbacks_ = 0;
   hooks_.on_waiting("");
+}
+
+// One row can take longer than a pin lasts. Until the result has gone, the pins belong to another thread.
+std::shared_ptr<void> FrameWalk::renew_pins_meanwhile() {
+  std::vector<Replay*> pinned;
+  if (replay_) pinned.push_back(&*replay_);
+  if (reference_ && reference_->renew_at != Instant{}) pinned.push_back(&*reference_);
+  if (pinned.empty()) return nullptr;
+  const auto is_over = std::make_shared<Latch>(pool_.watch.threads());
+  Threads::Handle thread = pool_.watch.threads().start([this, pinned, is_over] {
+    while (!is_over->wait_for(kSlowRow)) {
+      for (Replay* replay : pinned) {
+        try {
+          if (pool_.watch.now() >= replay->renew_at) ask_for(*replay);
+        } catch (const std::exception& error) {
+          spdlog::debug("A series could not renew its pin: {}", error.what());
+        }
+      }
+    }
+  });
+  return {is_over.get(), [is_over, thread = std::move(thread)](void*) mutable {
+            is_over->open();
+            thread = nullptr;
+          }};
 }
 
 // Nobody repairs a stretch, so one that has lost a slice is given up. A stored step is restored if its replay is asked

@@ -7,6 +7,7 @@
 #include "cluster/consensus/caps.h"
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
+#include "query/release.h"
 #include "query/series/params.h"
 #include "store/wire.h"
 
@@ -130,8 +131,11 @@ std::vector<SeriesOrder> OrderBook::undeleted() const {
 uint64_t OrderBook::summary() const {
   const std::lock_guard lock(mutex_);
   ByteWriter states;
-  for (const auto& [id, order] : orders_)
-    states.put(std::array<uint64_t, 3>{id, order.state.serial(), static_cast<uint64_t>(order.state.stage())});
+  for (const auto& [id, order] : orders_) {
+    const State& state = order.state;
+    states.put(std::array<uint64_t, 5>{id, state.serial(), static_cast<uint64_t>(state.stage()), state.release(),
+                                       state.is_superseded() ? 1U : 0U});
+  }
   return checksum(states.take()) + deletions_->until_serial();
 }
 
@@ -341,8 +345,8 @@ pb::SeriesOrders OrderBook::ask_majority(const pb::SeriesOrders& question) const
   const Instant deadline = pool_.watch.now() + kPollTimeout;
   for (int attempt = 1;; ++attempt) {
     const ViewPtr view = pool_.watch.trusted_view();
-    // A question that changes nothing need not wait for the servers that are away.
-    const bool asks_few = attempt == 1 && question.orders().empty() && question.deletions().empty();
+    // Nothing waits for the servers that are away unless it needs them. They catch up by comparing their orders.
+    const bool asks_few = attempt == 1;
     pb::SeriesOrders answers = ask(question, targets_of(*view, asks_few ? Audience::working : Audience::everyone));
     if (is_majority(*view->config, {answers.servers().begin(), answers.servers().end()})) return answers;
     if (attempt == kAttempts || pool_.watch.now() > deadline) {
@@ -396,6 +400,9 @@ State OrderBook::admit(const pb::SeriesDefinition& series, const SeriesOrder& ea
   state.set_id(id_of(series));
   state.set_serial(next_serial(earlier.state));
   state.set_order(earlier.definition ? earlier.state.order() : state.serial());
+  state.set_release(earlier.definition ? earlier.state.release() : number_of_this_release());
+  state.set_is_superseded(state.release() < number_of_this_release());
+  if (state.is_superseded()) *state.mutable_keepers() = earlier.state.keepers();
   pb::SeriesOrders question;
   *question.mutable_to_admit() = to_wire(state, &series);
   question.mutable_to_admit()->set_follows_serial(earlier.state.serial());
