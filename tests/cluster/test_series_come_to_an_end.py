@@ -1,6 +1,7 @@
 """An accepted series has its room and its inputs, and takes nothing from its owner's other work."""
 
 import json
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import driftwell as client
@@ -168,3 +169,47 @@ def test_a_series_whose_step_since_lies_beyond_the_end_is_blocked(start_pool):
     answer = runs.pool.request(f"/v1/series/{order(runs, query='groups', since=5)}")
     assert (answer.status, answer.headers["Driftwell-Series"]) == (503, "blocked")
     assert b"until it is extended to step 5" in answer.body
+
+
+def test_a_row_names_its_step_in_the_header_only_if_that_stays(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "past", "--steps", 2, "--stay"))
+    runs.wait_for("past")
+    name = order(runs, query="sums", to=1)
+    assert runs.get("past", f"series/{name}")["steps"] == [0, 1]
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "other", "--steps", 1)
+    runs.wait_for("other")
+    assert runs.pool.stop() == 0
+    runs = Runs(start_pool("--steps", 1, "--stay"))
+    assert runs.ask("past", "steps/1/sums").status == 410
+    rows = [runs.ask("past", f"series/{name}?step={step}") for step in (0, 1)]
+    assert [(json.loads(row.body)["step"], row.headers["Driftwell-Step"]) for row in rows] == [(0, "0"), (1, None)]
+
+
+def test_series_that_follow_a_run_leave_room_for_every_other_token(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=100", "--name", "long", "--steps", 1, "--keep-every", 1, "--servers", 2,
+                           "--stay"))
+    runs.wait_for("long")
+
+    def order_as(name, count, last):
+        token = runs.operate("token", name).stdout.strip()
+        run = client.connect(runs.pool.servers[0].url, token, progress=False)
+        return [run.series("sums", 1, last, sphere=(0, 0, 0, 1e3 + number), wait=False) for number in range(count)]
+
+    with ThreadPoolExecutor(4) as threads:  # Each server has more of these than threads for them.
+        waiting = sum(threads.map(lambda number: order_as(f"reader-{number}", 16, 2), range(20)), [])
+    assert list(order_as("ada", 1, 1)[0].result().steps) == [1]
+    runs.operate("resume", "--steps", 2)
+    assert [list(series.result().steps) for series in waiting] == [[1, 2]] * len(waiting)
+
+
+def test_changes_to_orders_do_not_wait_for_a_server_that_is_away(tmp_path):
+    """To wait for it would take over two seconds for each of these."""
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", "plummer:n=100", "--steps", 0)
+        wait_for_step(labs, 0)
+        ada = client.connect(labs.servers["a"].url, labs.operate("token", "ada").stdout.strip(), progress=False)
+        with ThreadPoolExecutor(12) as threads:
+            list(threads.map(lambda radius: ada.series("sums", sphere=(0, 0, 0, radius)), range(1, 151)))
+        labs.servers["d"].signal(signal.SIGSTOP)
+        labs.operate("revoke", "token", "ada")
+        wait_until(lambda: not get_json(labs, "/v1/series")["series"], "the series to go")

@@ -7,6 +7,7 @@
 #include "cluster/catalog/bars.h"
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
+#include "query/release.h"
 #include "query/series/frame_walk.h"
 #include "query/series/params.h"
 #include "store/wire.h"
@@ -38,7 +39,21 @@ std::vector<ServerId> sources_of(const pb::ClusterConfig& config, const State& s
   return servers;
 }
 
+// How many of the first rows are about steps that have been committed.
+uint32_t count_committed_rows(const PoolView& view, const pb::SeriesDefinition& series) {
+  const pb::Run* run = find_run(*view.config, series.run());
+  const uint64_t end = run ? std::max(history_of(view.histories, run->id()).end().value, run->first_step()) : 0;
+  if (end <= series.first_step()) return 0;
+  return static_cast<uint32_t>(std::min<uint64_t>(series.rows(), (end - 1 - series.first_step()) / series.every() + 1));
+}
+
 }  // namespace
+
+uint64_t count_reopened(std::span<const SeriesOrder> orders) {
+  return std::ranges::count_if(orders, [](const SeriesOrder& order) {
+    return order.state.stage() == State::OPEN && !order.state.keepers().empty();
+  });
+}
 
 uint64_t room_for_rows(Room& room, const fs::path& folder) {
   std::error_code unknown;
@@ -65,7 +80,7 @@ SeriesKeeper::SeriesKeeper(const PoolAccess& pool, Room& room, OrderBook& orders
 
 void SeriesKeeper::keep_up() {
   while (!pool_.watch.stopped()) {
-    orders_.await_change(review_at_.empty() ? kCompareOrdersEvery : kReviewEvery / 2);
+    orders_.await_change(reviews_.empty() ? kCompareOrdersEvery : kReviewEvery / 2);
     try {
       if (const ViewPtr view = pool_.watch.view(); pool_.commands.is_following(*view)) review_all(*view);
       orders_.keep_up();
@@ -82,21 +97,26 @@ void SeriesKeeper::review_all(const PoolView& view) {
     const SeriesOrder order = orders_.find(id);
     return order.definition && order.state.stage() == State::OPEN;
   };
-  std::erase_if(review_at_, [&](const auto& entry) { return !is_open(entry.first); });
+  std::erase_if(reviews_, [&](const auto& entry) { return !is_open(entry.first); });
   std::erase_if(computations_, [](const auto& entry) { return entry.second.is_over.load(); });
   for (auto& [id, computation] : computations_) {
     const SeriesOrder order = orders_.find(id);
     if (!order.definition || order.state.stage() != State::OPEN || is_dormant(*view.config, *order.definition) ||
-        computation.revocations != distrust_checksum(*view.config) || computation.order != order.state.order())
+        computation.revocations != distrust_checksum(*view.config) ||
+        computation.generation != generation_of(order.state))
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
-  size_t may_reopen = is_time_to_tidy && review_at_.size() < kOfThePool.open / 2 ? kReopenedAtOnce : 0;
   const std::vector<SeriesOrder> orders = orders_.undeleted();
+  std::optional<Instant> first_deletion;
+  size_t may_reopen = is_time_to_tidy && count_reopened(orders) < kMaxReopened / 2 ? kReopenedAtOnce : 0;
   for (const SeriesOrder& order : orders) {
     try {
       if (is_revoked_token_(order.definition->owner())) {
-        if (view.leader == view.self) orders_.publish_deletion(order.state);
+        // A token can have a thousand, and the other series must not wait for them all.
+        if (!first_deletion) first_deletion = pool_.watch.now();
+        if (view.leader == view.self && pool_.watch.now() < *first_deletion + kReviewEvery)
+          orders_.publish_deletion(order.state);
       } else if (order.state.stage() == State::OPEN) {
         review(view, order);
       } else if (may_reopen > 0 && order.state.stage() == State::WHOLE && has_lost_a_copy(view, order)) {
@@ -107,6 +127,7 @@ void SeriesKeeper::review_all(const PoolView& view) {
       spdlog::debug("Series {} will be reviewed later: {}", series_id_text(order.state.id()), error.what());
     }
   }
+  start_waiting_walks();
   if (!is_time_to_tidy) return;
   tidy_at_ = pool_.watch.now() + kTidyEvery;
   tidy(view.self, kSpareCopyLasts);
@@ -226,13 +247,24 @@ void SeriesKeeper::reopen(State state) {
   orders_.publish(state);
 }
 
+void SeriesKeeper::fail(State state, const HttpError& why) {
+  state.set_stage(State::FAILED);
+  state.set_status(why.status);
+  state.set_failure(why.what());
+  orders_.publish(state);
+}
+
 void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   const SeriesId id = order.state.id();
-  const bool is_new = !review_at_.contains(id);
-  if (!is_new && pool_.watch.now() < review_at_[id]) return;
+  const bool is_new = !reviews_.contains(id);
+  Review& next = reviews_[id];
+  const Demand demand{count_committed_rows(view, *order.definition), order.state.serial(),
+                      distrust_checksum(*view.config)};
+  if (!is_new && pool_.watch.now() < next.due + (next.met == demand ? kIdleReviewEvery : Duration{})) return;
+  next.met.reset();
   const std::vector<ServerId> servers = ranking(*view.config, order.state);
   const ptrdiff_t rank = std::ranges::find(servers, view.self) - servers.begin();
-  review_at_[id] = pool_.watch.now() + std::max<ptrdiff_t>(rank * rank, 1) * kReviewEvery;
+  next.due = pool_.watch.now() + std::max<ptrdiff_t>(rank * rank, 1) * kReviewEvery;
   if (is_new && rank > 0) return;  // The order may not have reached the others yet.
 
   std::vector<std::pair<ServerId, uint32_t>> before;  // Each with the number of its rows.
@@ -243,35 +275,32 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   const auto own = before.size() < kKeepers && rank < std::ssize(servers) ? call(view.self, id) : std::nullopt;
   const bool is_keeper = own && !own->is_unfit();
   if (computations_.contains(id) && !(is_keeper && before.empty())) computations_[id].asker.cancellation->cancel();
+  const auto has_all_so_far = [&](uint32_t held) {
+    return held >= demand.committed_rows && demand.committed_rows < order.definition->rows() &&
+           order.state.release() == number_of_this_release();
+  };
+  if (std::ranges::all_of(before, has_all_so_far, &std::pair<ServerId, uint32_t>::second) &&
+      (!is_keeper || has_all_so_far(count_rows(own->held()))))
+    next.met = demand;
+  if (!is_keeper || !before.empty()) std::erase(waiting_walks_, id);
   if (!is_keeper) return;
-  review_at_[id] = pool_.watch.now() + kReviewEvery;
+  next.due = pool_.watch.now() + kReviewEvery;
 
   const std::shared_ptr<RowFile> rows = rows_of(order);
   if (before.empty()) {
-    if (computations_.contains(id) || rows->is_whole()) return;
+    if (computations_.contains(id) || (rows->is_whole() && !order.state.is_superseded())) return;
     // The rows of a replaced run can only be copied.
     if (is_dormant(*view.config, *order.definition)) {
       if (!order.state.keepers().empty()) gather(order, {});
       return;
     }
-    Computation& computation = computations_[id];
-    computation.asker.user = order.definition->owner();
-    computation.asker.is_series = true;
-    computation.revocations = rows->salt();
-    computation.order = order.state.order();
-    computation.thread = pool_.watch.threads().start([this, order, &computation] {
-      try {
-        compute(order, computation.asker);
-      } catch (const std::exception& error) {
-        note_waiting(order.state.id(), error.what());
-      }
-      computation.is_over = true;
-    });
-    return;
+    const bool would_only_wait = next.met && are_walks_waiting_;
+    if (!would_only_wait && std::ranges::count(waiting_walks_, id) == 0) waiting_walks_.push_back(id);
+    return start_waiting_walks();
   }
   const auto [computer, its_rows] = before.front();
   if (its_rows != count_rows(own->held())) copy_from(computer, id, *rows, kReviewEvery);
-  if (its_rows < order.definition->rows() || !rows->is_whole()) return;
+  if (its_rows < order.definition->rows() || !rows->is_whole() || order.state.is_superseded()) return;
   State whole = order.state;
   whole.set_stage(State::WHOLE);
   whole.set_bytes(rows->bytes());
@@ -281,29 +310,98 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   orders_.publish(whole);
 }
 
+void SeriesKeeper::start_waiting_walks() {
+  for (; !waiting_walks_.empty() && computations_.size() < kMaxWalks; waiting_walks_.pop_front()) {
+    const SeriesOrder order = orders_.find(waiting_walks_.front());
+    if (!order.definition || order.state.stage() != State::OPEN) continue;
+    DW_CHECK(!computations_.contains(order.state.id()));
+    Computation& computation = computations_[order.state.id()];
+    computation.asker.user = order.definition->owner();
+    computation.asker.is_series = true;
+    computation.revocations = distrust_checksum(*pool_.watch.view()->config);
+    computation.generation = generation_of(order.state);
+    computation.thread = pool_.watch.threads().start([this, order, &computation] {
+      try {
+        compute(order, computation.asker);
+      } catch (const std::exception& error) {
+        note_waiting(order.state.id(), error.what());
+      }
+      computation.is_over = true;
+    });
+  }
+  are_walks_waiting_ = !waiting_walks_.empty();
+}
+
 void SeriesKeeper::compute(const SeriesOrder& order, const Asker& asker) {
-  const SeriesId id = order.state.id();
   const std::shared_ptr<RowFile> rows = gather(order, {.even_if_partial = true}).rows;
+  if (rows->is_whole() && !order.state.is_superseded()) return;
+  if (order.state.release() > number_of_this_release()) throw Error("its server has yet to be upgraded");
+  if (order.state.release() < number_of_this_release()) return replace_rows(order, asker);
+  walk(order, order.definition->rows(), *rows, asker);
+}
+
+// Rows of an earlier release cannot be continued. They stay until this release has a row for each step that they can
+// be about, so a series that cannot be computed again loses nothing.
+void SeriesKeeper::replace_rows(SeriesOrder order, const Asker& asker) {
+  const SeriesId id = order.state.id();
+  const pb::SeriesDefinition& series = *order.definition;
+  const PoolView view = pool_.for_run(series.run()).view();
+  if (view.run().id() == 0) return;
+  if (series.first_step() < lineage_of(*view.config, view.run()).front()->first_step()) {
+    const HttpError obstacle(
+        409, "an earlier release began it, and step {} has been deleted since; partial=true gives its rows",
+        series.first_step());
+    if (!order.state.keepers().empty())
+      throw Error("{}", obstacle.what());  // One of those may come back with all rows.
+    return fail(order.state, obstacle);
+  }
+  if (!order.state.is_superseded()) {
+    order.state.set_is_superseded(true);
+    return reopen(order.state);
+  }
+  const uint32_t count = count_committed_rows(view, series);
+
+  State next = order.state;
+  next.set_release(number_of_this_release());
+  next.set_is_superseded(false);
+  next.clear_keepers();
+  next.clear_bytes();
+  RowFile draft(path_of_draft(id), series.rows(), distrust_checksum(*view.config),
+                {.series = id + generation_of(next)});
+  if (!walk(order, count, draft, asker)) return;
+  reopen(next);
+  const std::shared_ptr<RowFile> rows = rows_of(order);
+  if (rows->series() != draft.series() || rows->salt() != draft.salt()) return;
+  for (uint32_t row = 0; row < count; ++row) store(id, *rows, row, draft.read(row));
+  fs::remove(path_of_draft(id));
+}
+
+// Computes what `rows` lack of the first `count`, and returns whether they have those now.
+bool SeriesKeeper::walk(const SeriesOrder& order, uint32_t count, RowFile& rows, const Asker& asker) {
+  const SeriesId id = order.state.id();
+  // A later generation may have begun while this server gathered the rows.
+  if (!order.state.is_superseded() && rows.series() != id + generation_of(order.state)) return false;
   const auto store_row = [&](uint32_t row, const Bytes& contents) {
-    if (rows->bytes() + contents.size() > 2 * kMaxBytes || contents.size() > 2 * kMaxRowBytes) {
+    if (rows.bytes() + contents.size() > 2 * kMaxBytes || contents.size() > 2 * kMaxRowBytes) {
       throw HttpError(413, "its rows take more than {} MiB; raise every", kMaxBytes >> 20);
     }
-    store(id, *rows, row, contents);
+    store(id, rows, row, contents);
   };
-  FrameWalk walk(pool_, room_, *order.definition, *rows, asker,
-                 {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id)});
+  pb::SeriesDefinition part = *order.definition;
+  part.set_rows(count);
+  FrameWalk frames(pool_, room_, part, rows, asker,
+                   {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id),
+                    [this] { return are_walks_waiting_.load(); }});
+  bool is_done = false;
   try {
-    walk.run();
+    is_done = frames.run();
   } catch (const HttpError& error) {
     pool_.watch.throw_if_stopped();
-    State failed = order.state;
-    failed.set_stage(State::FAILED);
-    failed.set_status(error.status);
-    failed.set_failure(error.what());
-    orders_.publish(failed);
+    fail(order.state, error);
   }
   // The server that takes over an open series needs the same replay.
-  if (orders_.find(id).state.stage() != State::OPEN) walk.call_off_replay();
+  if (orders_.find(id).state.stage() != State::OPEN) frames.call_off_replay();
+  return is_done;
 }
 
 SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Wanted& wanted) {
@@ -346,7 +444,7 @@ std::optional<pb::SeriesRows> SeriesKeeper::call(ServerId server, SeriesId id, c
       pool_.engine.call(server, pb::METHOD_SERIES_ROWS, share(request.SerializeAsString()), kCallTimeout, never);
   if (!response) return std::nullopt;
   auto rows = parse<pb::SeriesRows>(*response);
-  if (rows.order() != orders_.find(id).state.order()) return std::nullopt;
+  if (rows.order() != generation_of(orders_.find(id).state)) return std::nullopt;
   return rows;
 } catch (const Error&) {
   return std::nullopt;
@@ -361,7 +459,7 @@ void SeriesKeeper::copy_from(ServerId server, SeriesId id, RowFile& rows, Durati
       held[*only_row / 8] = static_cast<char>(~(1 << *only_row % 8));
     }
     const std::optional<pb::SeriesRows> found = call(server, id, held);
-    if (!found || found->revocations() != rows.salt()) return;
+    if (!found || found->revocations() != rows.salt() || id + found->order() != rows.series()) return;
     uint64_t bytes = 0;
     for (const auto& [row, contents] : found->rows()) {
       store(id, rows, row, contents);
@@ -394,6 +492,8 @@ pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
 
 fs::path SeriesKeeper::path_of(SeriesId id) const { return folder_ / (series_id_text(id) + ".rows"); }
 
+fs::path SeriesKeeper::path_of_draft(SeriesId id) const { return folder_ / (series_id_text(id) + ".draft"); }
+
 // Nothing checks another server's part in a row, so no row outlasts a revocation or a failed audit.
 // Nor does it outlast its order, since a series is deleted and ordered again to have it computed anew.
 std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
@@ -401,7 +501,7 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
   const std::lock_guard opening(opening_);
   const SeriesOrder newest = orders_.find(id);
   const SeriesOrder& order = newest.definition ? newest : asked;
-  const uint64_t series = id + order.state.order();
+  const uint64_t series = id + generation_of(order.state);
   const uint64_t revocations = distrust_checksum(*pool_.watch.trusted_view()->config);
   std::unique_lock lock(mutex_);
   copies_[id].used = pool_.watch.now();
@@ -417,7 +517,9 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& asked) {
   }
   rows = std::make_shared<RowFile>(
       path_of(id), order.definition->rows(), revocations,
-      RowFile::Subject{.series = series, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
+      RowFile::Subject{
+          .series = series,
+          .may_be_unnamed = order.state.release() == 0 && (order.state.order() == 0 || !order.has_named_rows)});
   lock.lock();
   copies_[id].rows = rows;
   lock.unlock();
@@ -473,6 +575,13 @@ void SeriesKeeper::tidy(ServerId self, Duration spare_copy_lasts) {
     const bool is_spare = order.state.stage() == State::WHOLE && std::ranges::count(order.state.keepers(), self) == 0;
     std::error_code error;
     if (!in_use.contains(id) && (!order.definition || is_spare)) fs::remove(path, error);
+    if (const uint64_t size = fs::file_size(path, error); !error) bytes += size;
+  }
+  for (const fs::path& path : entries_named(folder_, R"([0-9a-f]{16}\.draft)")) {
+    const SeriesOrder order = orders_.find(std::stoull(path.stem(), nullptr, 16));
+    std::error_code error;
+    // Whoever still has it open can read on.
+    if (!order.state.is_superseded() || order.state.stage() != State::OPEN) fs::remove(path, error);
     if (const uint64_t size = fs::file_size(path, error); !error) bytes += size;
   }
   stored_bytes_ = bytes;
