@@ -286,6 +286,8 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   const Motion motion(physics_);
   Undo& undo = *unfinished_;
   Bytes change = record == Record::change ? encode_migration(undo) : Bytes();
+  const size_t migration_bytes = change.size();
+  const uint64_t sum_of_migration = checksum(change);
   undo.kicks.resize(forces.size() * motion.kick_bytes());
 
   Finished finished = kick_and_drift([&](size_t begin, size_t end) {
@@ -304,6 +306,9 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   } else if (record == Record::change) {
     change += undo.kicks;
   }
+  finished.sum_of_change = checksum(change);
+  if (checksum(ByteView(change).substr(0, migration_bytes)) != sum_of_migration || checksum(undo.kicks) != sum_of_kicks)
+    throw MemoryError();
   finished.change = share(std::move(change));
   end_step(finished.tally, sum_of_kicks);
   return finished;

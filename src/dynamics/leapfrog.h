@@ -80,6 +80,7 @@ class SliceStepper {
     Tally tally;
     GridBox box;
     Diagnostics diagnostics;
+    uint64_t sum_of_change = 0;  // Its checksum, taken before all that it was made from was checked again.
   };
   enum class Record { change, nothing };
   // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use. `doubtful` is from

@@ -11,6 +11,7 @@
 #include "dynamics/substeps.h"
 #include "run/params.h"
 #include "store/base_record.h"
+#include "store/seal.h"
 
 namespace driftwell {
 namespace {
@@ -22,6 +23,7 @@ bool follow(const Physics& physics, std::span<const SliceRecord> route, SliceSta
     state.info = record.info;
     if (!record.parent) {
       read_base_payload(*record.payload, state);
+      if (!fits_its_seal(record)) return false;
       continue;
     }
     for (const ByteView change : split_changes(physics, {record.payload.get(), 1})) changes.push_back(change);
@@ -134,6 +136,7 @@ bool HotSlices::has_room_for(uint64_t particles) const {
 void HotSlices::put(SliceState state) {
   if (!has_room_for(state.particles.size())) return;
   Entry& entry = entries_[state.info.slice];
+  entry.sum_of_kicks = checksum(state.last_kicks);
   entry.state = std::move(state);
   settle();
 }
@@ -150,6 +153,7 @@ bool HotSlices::advance(const Physics& physics, Entry& entry, const SliceInfo& t
     entry.state.reset();
     return false;
   }
+  if (!route->empty()) entry.sum_of_kicks = checksum(entry.state->last_kicks);
   particles_done += route->size() * physics.substeps * target.tally.count;
   return true;
 }
@@ -196,7 +200,9 @@ std::optional<SliceState> HotSlices::get(const Physics& physics, SliceId slice, 
 
   SliceState state;
   if (entry.state) state = use == Use::take ? std::move(*entry.state) : SliceState(*entry.state);
-  const bool is_right = follow(physics, *route, state) && tally(state.particles) == info->tally;
+  // The digest covers the last kicks only once a change has been decoded with them.
+  const bool are_kicks_right = !route->empty() || checksum(state.last_kicks) == entry.sum_of_kicks;
+  const bool is_right = are_kicks_right && follow(physics, *route, state) && tally(state.particles) == info->tally;
   if (use == Use::take || !is_right) entries_.erase(slice);
   settle();
   if (!is_right) return std::nullopt;

@@ -57,6 +57,7 @@ class HotSlices {
  private:
   struct Entry {
     std::optional<SliceState> state;
+    uint64_t sum_of_kicks = 0;  // Of its last kicks.
     std::map<Version, SliceRecord> records;
 
     uint64_t bytes() const;

@@ -74,6 +74,18 @@ class HotSlicesTest : public testing::Test, Executor {
   std::deque<Task> jobs_;
 };
 
+TEST_F(HotSlicesTest, LastKicksThatHaveChangedInMemoryAreNotTakenOver) {
+  take_steps(2);
+  SliceState state = *hot_.get(run_.physics(), 0, run_.version(), HotSlices::Use::take);
+  ASSERT_FALSE(state.last_kicks.empty());
+  char& byte = state.last_kicks[state.last_kicks.size() / 2];
+  hot_.put(std::move(state));  // The bytes stay where they are.
+  ASSERT_TRUE(gives(0));
+  byte ^= 1;
+  commit();
+  EXPECT_FALSE(hot_.get(run_.physics(), 0, run_.version(), HotSlices::Use::take));
+}
+
 TEST_F(HotSlicesTest, FollowsTheRecordsWithoutTheDisk) {
   take_steps(5);
   EXPECT_EQ(hot_.bytes(), kBytesOfBoth);

@@ -33,10 +33,21 @@ std::vector<ServerId> holders_of(const SlicePlan& slice) {
 
 bool is_stored_whole(const Physics& physics) { return physics.substeps >= kSubstepsStoredWhole; }
 
-SharedBytes base_of(const SliceStepper& slice, const SliceInfo& info, const Physics& physics) {
+SummedPayload base_of(const SliceStepper& slice, const SliceInfo& info, const Physics& physics) {
   Bytes base = base_payload(pack(slice.particles()), is_stored_whole(physics) ? ByteView() : slice.last_kicks());
+  const uint64_t sum = checksum(base);
   if (!slice.is_intact(info.tally)) throw MemoryError();
-  return share(std::move(base));
+  return {share(std::move(base)), sum};
+}
+
+SummedPayload change_of(std::span<const SummedPayload> substeps) {
+  if (substeps.size() == 1) return substeps.front();
+  std::vector<SharedBytes> changes;
+  for (const SummedPayload& each : substeps) changes.push_back(each.bytes);
+  const SharedBytes joined = join_changes(changes);
+  const uint64_t sum = checksum(*joined);
+  if (!std::ranges::all_of(substeps, &SummedPayload::is_intact)) throw MemoryError();
+  return {joined, sum};
 }
 
 Particles generate_blocks(const Model& model, const Physics& physics, const std::vector<size_t>& blocks) {
@@ -252,7 +263,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   }
   each_in_parallel(output.deliveries.size(), [&](size_t i) {
     SliceRecord& record = output.deliveries[i].record;
-    record.payload = base_of(slices_.at(record.info.slice).stepper, record.info, physics_);
+    seal_with(base_of(slices_.at(record.info.slice).stepper, record.info, physics_), record);
   });
   if (2 * owned_count() < most_owned_) free_passes();
   output.preview = preview(assignment);
@@ -486,7 +497,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const std::span<const Force> forces = physics_.has_hole_substeps() ? black_holes_.forces(i) : pass_->forces(i);
     SliceStepper::Finished& finished = slices[i].finished;
     finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i), run_size_);
-    add_substep(slice, std::move(finished.change));
+    add_substep(slice, {std::move(finished.change), finished.sum_of_change});
     slice.so_far.diagnostics.add_substep(physics_, finished.diagnostics);
     const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
     slices[i].load = {plan.id, pass_->profile(i, is_last ? profile_pieces(*layout.plan) : 1), migrants};
@@ -519,12 +530,12 @@ Bytes LocalDomain::audit_sample(double share, uint64_t least_particles, uint64_t
   return finished_pass_->audit_sample(std::max(share, least_share), seed);
 }
 
-void LocalDomain::add_substep(Slice& slice, SharedBytes change) const {
+void LocalDomain::add_substep(Slice& slice, SummedPayload change) const {
   StepSoFar& so_far = slice.so_far;
   so_far.arrivals += slice.arrivals;
   so_far.migrants += slice.arrivals;
   if (is_stored_whole(physics_)) return;
-  so_far.change_bytes += change->size();
+  so_far.change_bytes += change.bytes->size();
   so_far.changes.push_back(std::move(change));
   const bool has_outgrown = so_far.change_bytes > kMaxPackedBytes * slice.stepper.particles().size();
   if (physics_.substeps > 1 && has_outgrown) so_far.changes.clear();
@@ -551,12 +562,12 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   const SlicePlan& plan = assignment.layout->plan->slices[range];
   const Slice& slice = slices_.at(plan.id);
   const SliceInfo& info = slice.finished.back();
-  SharedBytes packed;
+  SummedPayload packed;
   const bool has_change = slice.so_far.changes.size() == physics_.substeps;
   bool is_base = !has_change || is_turn_for_base(slice, range);
   if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kMinPackedBytes * info.tally.count) {
     packed = base_of(slice.stepper, info, physics_);
-    is_base = packed->size() <= slice.so_far.change_bytes;
+    is_base = packed.bytes->size() <= slice.so_far.change_bytes;
   }
 
   const SlicePlan* before = assignment.previous_layout ? assignment.previous_layout->find(plan.id) : nullptr;
@@ -567,11 +578,11 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   }
   std::vector<Delivery> result;
   if (!changed.holders.empty()) {
-    changed.record.payload = join_changes(slice.so_far.changes);
+    seal_with(change_of(slice.so_far.changes), changed.record);
     result.push_back(std::move(changed));
   }
   if (!whole.holders.empty()) {
-    whole.record.payload = packed ? packed : base_of(slice.stepper, info, physics_);
+    seal_with(packed.bytes ? packed : base_of(slice.stepper, info, physics_), whole.record);
     result.push_back(std::move(whole));
   }
   return result;

@@ -13,6 +13,7 @@
 #include "run/assignment.h"
 #include "run/hot_slices.h"
 #include "run/inbox.h"
+#include "store/seal.h"
 
 namespace driftwell {
 
@@ -130,7 +131,7 @@ class LocalDomain {
  private:
   // What the leapfrog steps of the current step have done to a slice.
   struct StepSoFar {
-    std::vector<SharedBytes> changes;  // None once they have outgrown the slice.
+    std::vector<SummedPayload> changes;  // None once they have outgrown the slice.
     size_t change_bytes = 0;
     uint64_t migrants = 0;  // Departures and arrivals.
     uint64_t arrivals = 0;
@@ -161,7 +162,7 @@ class LocalDomain {
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
   Departures address(std::map<Route, Migrants> migrants, const Assignment& assignment);
-  void add_substep(Slice& slice, SharedBytes change) const;
+  void add_substep(Slice& slice, SummedPayload change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
   std::vector<Delivery> deliveries(const Assignment& assignment, size_t range) const;
   bool is_turn_for_base(const Slice& slice, size_t range) const;

@@ -140,6 +140,7 @@ class SmallPool {
       }
     }
     void store(std::span<const ServerId> holders, const SliceRecord& record) override {
+      EXPECT_TRUE(record.seal.has_value());  // The stores check it.
       if (record.parent) pool_.records[{record.info.version.step, record.info.slice}] = *record.payload;
       for (const ServerId id : holders) {
         Server& holder = pool_.servers_.at(id);

@@ -1,6 +1,7 @@
 #include "store/slice_file.h"
 
 #include "store/frame.h"
+#include "store/seal.h"
 
 namespace driftwell {
 namespace {
@@ -32,7 +33,7 @@ Description describe(const SliceRecord& record) {
           .tally = info.tally,
           .box = info.box,
           .payload_size = record.payload->size(),
-          .payload_checksum = checksum(*record.payload)};
+          .payload_checksum = checksum_of_payload(record)};
 }
 
 std::vector<StoredRecord> records_in(const Frame& frame, uint64_t file) {

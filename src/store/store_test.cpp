@@ -14,6 +14,7 @@
 #include "store/indexed_slice.h"
 #include "store/journal.h"
 #include "store/sample_run.h"
+#include "store/seal.h"
 #include "store/sorted_files.h"
 
 namespace driftwell {
@@ -254,6 +255,22 @@ TEST(Store, AFullDiskKeepsNoLogThatABaseWouldShrink) {
   disk.set_capacity(disk.space().used * 3 / 2);
   collect_all_garbage(store, run, 0);
   EXPECT_EQ(store.versions(kRun).size(), 1);
+}
+
+TEST_F(StoreTest, ARecordThatHasChangedSinceItWasSealedIsNotWritten) {
+  SliceRecord record = run.step()[1];
+  seal_with({record.payload, checksum(*record.payload)}, record);
+  SliceRecord in_payload = record, in_tally = record;
+  Bytes flipped = *record.payload;
+  flipped[flipped.size() / 2] ^= 1;
+  in_payload.payload = share(std::move(flipped));
+  in_tally.info.tally.state.low ^= 1;
+  for (const SliceRecord& changed : {in_payload, in_tally}) {
+    EXPECT_THROW(store.write({changed}), DataError);
+    EXPECT_FALSE(store.holds(1, run.version()));
+  }
+  store.write({record});
+  EXPECT_TRUE(load(run.version()) == run.particles(1));
 }
 
 TEST_F(StoreTest, RebuildsSlicesAfterARestart) {

@@ -54,6 +54,7 @@ pb::Record describe(const SliceRecord& record) {
   pb::Record wire;
   *wire.mutable_info() = to_wire(record.info);
   if (record.parent) *wire.mutable_parent() = to_wire(*record.parent);
+  if (record.seal) wire.set_seal(*record.seal);
   return wire;
 }
 
@@ -61,7 +62,8 @@ SliceRecord from_wire(const pb::Record& record, SharedBytes payload) {
   return {.info = from_wire(record.info()),
           .parent = record.has_parent() ? std::optional(from_wire(record.parent())) : std::nullopt,
           .payload = std::move(payload),
-          .from_peer = true};
+          .from_peer = true,
+          .seal = record.has_seal() ? std::optional(record.seal()) : std::nullopt};
 }
 
 StoreWorker::StoreWorker(Context& context, Handlers handlers)
