@@ -57,7 +57,8 @@ bool is_shown(const pb::Run& run, RunId selected) {
 
 // These are the submitter's own affair. Lost or doubtful steps are the pool's, whosever they are.
 bool is_about_a_runs_wishes(const pb::Alert& alert) {
-  return alert.key() == waiting_alert(alert.run()) || alert.key() == failure_alert(alert.run());
+  return alert.key() == waiting_alert(alert.run()) || alert.key() == failure_alert(alert.run()) ||
+         alert.key() == let_go_alert(alert.run());
 }
 
 // They follow from the runs' slots, so they last as long as any run has the thinned steps.

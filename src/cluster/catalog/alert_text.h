@@ -10,6 +10,8 @@ namespace driftwell {
 
 // The key of the alert that says why a run has failed.
 inline std::string failure_alert(uint64_t run) { return fmt::format("failed {:x}", run); }
+// That of the alert about steps that it had let go, and that are not back yet.
+inline std::string let_go_alert(uint64_t run) { return fmt::format("let go {:x}", run); }
 // That of the alert about its kept steps.
 inline std::string thinning_alert(uint64_t run) { return fmt::format("thinned {:x}", run); }
 

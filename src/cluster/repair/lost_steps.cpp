@@ -326,7 +326,10 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
       std::set<Step> due;
       for (const auto& entry : loss.steps) {
         const Step step = entry.first;
-        if (has_waited || is_certain(loss, step) || is_awaited(inputs.config, inputs.histories, *loss.run, step))
+        const bool was_let_go =
+            survey.missing.contains({loss.run->id(), step}) && is_kept_again(config.retention(), loss.run->id(), step);
+        if (has_waited || was_let_go || is_certain(loss, step) ||
+            is_awaited(inputs.config, inputs.histories, *loss.run, step))
           due.insert(step);
       }
       restorer.add(*loss.run, due);
@@ -351,7 +354,10 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
     // Clients can read a step from servers that are left out.
     std::erase_if(loss.steps, [&](const auto& entry) { return !survey.missing.contains({id, entry.first}); });
     report.unreadable_steps += loss.steps.size();
-    if (!loss.steps.empty()) report.alerts[id] = describe(inputs, loss, survey.silent);
+    if (loss.steps.empty()) continue;
+    report.alerts[id] = describe(inputs, loss, survey.silent);
+    const auto was_let_go = [&](const auto& entry) { return is_kept_again(config.retention(), id, entry.first); };
+    if (std::ranges::all_of(loss.steps, was_let_go)) report.runs_without_a_loss.insert(id);
   }
   return report;
 }

@@ -17,6 +17,7 @@ struct LossReport {
   pb::Losses losses;
   uint64_t unreadable_steps = 0;
   std::map<RunId, std::string> alerts;  // For the runs that have such steps.
+  std::set<RunId> runs_without_a_loss;  // Those of them whose steps had all been let go.
   std::vector<RunId> failed_branches;   // Those that have just been given up.
 };
 

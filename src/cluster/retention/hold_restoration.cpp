@@ -172,14 +172,18 @@ void restore_slots(pb::Retention& retention, const RetentionInputs& inputs, cons
   const History& history = history_of(inputs.histories, run.id());
   const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
   const std::set<Step> before = steps_held_for(wanted(retention, run), {Hold::KEPT, Hold::INITIAL}, end);
+  const Step last = newest_or_first(run, history);
+  const auto has_last = [&] {
+    return std::ranges::any_of(wanted(retention, run), [&](const Hold& hold) { return range_of(hold).contains(last); });
+  };
+  const bool had_last = has_last();
   pb::Slots& slots = slots_of(retention, run);
   const bool is_from_version_0_1 = run.number() == 0 && !run.has_submission();  // That let the first step go.
   const bool lacks_first_step = slots.lacks_first_step() || (slots.has_end() && slots.end() <= run.first_step());
   slots.set_lacks_first_step(lacks_first_step && is_from_version_0_1);
   if (lacks_first_step) slots.set_first_step_awaits_copies(true);
 
-  const uint64_t newest = newest_or_first(run, history).value;
-  if (slots.has_end() || slots.oldest_recent() > newest) slots.set_oldest_recent(newest);
+  if (slots.has_end() || slots.oldest_recent() > last.value) slots.set_oldest_recent(last.value);
   slots.clear_newest_recent();
   if (slots.has_end()) {
     thin_out(slots, {slots.end()}, {UINT64_MAX}, kAllHalvings);
@@ -192,9 +196,12 @@ void restore_slots(pb::Retention& retention, const RetentionInputs& inputs, cons
   if (run.hidden()) thin_out(fitting, end_of_use, {UINT64_MAX}, kAllHalvings);
   keep_again(slots, fitting);
   slots.set_reviewed_end(end.value);
-  for (const Step step : steps_held_for(wanted(retention, run), {Hold::KEPT}, end)) {
-    if (!before.contains(step)) note_kept_again(retention, run.id(), step);
-  }
+  std::set<Step> again = steps_held_for(wanted(retention, run), {Hold::KEPT, Hold::INITIAL}, end);
+  std::erase_if(again, [&](Step step) { return before.contains(step); });
+  if (!had_last && has_last()) again.insert(last);
+  // Nothing could bring an uploaded first step back, so its absence is a loss.
+  if (run.model().empty()) again.erase({run.first_step()});
+  for (const Step step : again) note_kept_again(retention, run.id(), step);
 }
 
 // Returns the steps that are held for the operator to branch from.

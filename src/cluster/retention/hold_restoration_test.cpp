@@ -239,6 +239,17 @@ TEST_F(HoldRestorationTest, ALongRunThatIsBroughtBackHasTheStepsAndCommitsOfItsE
                                      testing::SizeIs(testing::AllOf(testing::Gt(20), testing::Le(40)))));
 }
 
+TEST_F(HoldRestorationTest, TheFirstAndTheLastStepOfARunThatComesBackHadBeenLetGoToo) {
+  pb::Run& run = *config.mutable_runs(0);
+  run.set_model("plummer:n=999");
+  commit_up_to(60);
+  config.mutable_retention()->clear_holds();
+  slots().set_end(0);
+  restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
+  ASSERT_EQ(config.retention().kept_again_size(), 1);
+  EXPECT_THAT(config.retention().kept_again(0).steps(), ElementsAre(0, 25, 50, 60));
+}
+
 TEST_F(HoldRestorationTest, ThousandsOfRunsTakeFewPassesOverThem) {
   constexpr int kRuns = 4000, kMostPasses = 500;
   commit_up_to(30);
