@@ -100,6 +100,21 @@ struct AddedRun {
   std::vector<std::string> notes;  // About its input.
 };
 
+// Every run waits for its second machine, but with more copies it would go on with fewer than were asked for.
+void check_machines_for_copies(RemotePool& pool, const pb::Run& settings) {
+  if (settings.copies() <= 2) return;
+  std::set<std::string> machines;
+  for (const pb::ClusterConfig config = pool.config_about(0); const pb::MemberEntry& member : config.members()) {
+    if (!member.server().is_guest()) machines.insert(member.server().machine());
+  }
+  if (machines.size() < settings.copies()) {
+    throw InputError(
+        "{} copies need as many machines, and the pool's permanent members have {}: lower --copies, or first add "
+        "servers",
+        settings.copies(), machines.size());
+  }
+}
+
 // Puts the particles on the servers, unless they come from a model.
 pb::Run start_from(RemotePool& pool, const InitialConditions& ic, pb::Run run, const Options& options) {
   pool.choose_id(run);
@@ -118,6 +133,7 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   pb::Run settings = branch_settings(*parent, step);
   options.run.apply(settings);
   settings.set_share(options.share.value_or(0));
+  check_machines_for_copies(pool, settings);
   settings.clear_suite();
   settings.clear_submitter();
   settings.set_replaces(makes_room);
@@ -217,6 +233,7 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
     settings.set_share(options.share.value_or(0));
     settings.set_suite(options.suite);
     settings.set_replaces(makes_room);
+    check_machines_for_copies(pool, settings);
     const InitialConditions ic = options.physics.resolve();
     run = start_from(pool, ic, with_end(describe_run(ic, settings), options), options);
     notes = ic.notes;

@@ -27,6 +27,15 @@ def test_a_pin_waits_for_its_third_copy(tmp_path):
         wait_until(lambda: labs.request("a", "/v1/steps/2/pin", b"").status == 200, "the pin")
 
 
+def test_a_run_with_more_copies_than_machines_is_refused(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", *IC, "--steps", 0, "--copies", 3)
+        wait_for_step(labs, 0)
+        for source in IC, ("--branch", 0):
+            done = labs.operate("submit", *source, "--steps", 1, "--copies", 4, check=False)
+            assert done.returncode == 2 and "4 copies need as many machines" in done.stderr, done.stderr
+
+
 def test_the_lab_with_the_small_disk_has_the_last_step(tmp_path):
     with Consortium(tmp_path, list("abc")) as labs:
         for name, lab, disk in ("a", "x", "2GB"), ("b", "x", "2GB"), ("c", "y", "20MB"):
