@@ -11,6 +11,7 @@ The entries are in `closed/`. [The open bugs](open/README.md) have an index of t
 
 Many of these mended a forecast of the pool's bytes, which [slots and leases](../decisions/slots-and-leases.md) have replaced.
 
+- [`submit` accepted more copies than the pool has machines](closed/more-copies-than-machines.md)
 - [Interrupted uploads took room for a day, and were not counted](closed/abandoned-uploads.md)
 - [Servers that were away for seconds cost kept steps](closed/absent-servers-cost-kept-steps.md)
 - [A run that `submit` accepted stood still for good](closed/accepted-run-never-ends.md)
@@ -197,6 +198,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Removing servers
 
+- [`leave --dir` left only one copy of old steps and snapshots behind](closed/local-leave-made-one-copy.md)
 - [A removed server that was still in the tree crashed the leader](closed/released-server-crashed-the-leader.md)
 - [Removing all seeds at once cut the operator off](closed/all-seeds-removed-at-once.md)
 - [No branch or replay began while the only server of the second machine was leaving](closed/branch-waits-for-a-leaving-server.md)
@@ -242,6 +244,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replacing and recovering runs
 
+- [The steps of a run that was brought back were taken for lost ones](closed/let-go-steps-were-called-lost.md)
 - [`run --dir --run ID` brought a replaced run back over a third run's name](closed/local-recovery-took-a-name.md)
 - [A branch with another time step ended at another time than its parent](closed/branch-missed-its-parents-end.md)
 - [A branch got its grandparent's physics](closed/branch-got-its-grandparents-physics.md)
@@ -294,6 +297,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [The status called a repair finished while snapshots had one copy](closed/status-hid-files-with-one-copy.md)
+- [Snapshots of replaced and deleted runs were lost with no alert](closed/snapshots-were-lost-in-silence.md)
+- [After snapshots were taken away, removing a dead server could need `--force`, and new disks brought them back](closed/taken-snapshots-came-back.md)
+- [Files of an abandoned writing stayed beside a snapshot](closed/left-over-snapshot-blocked-a-removal.md)
+- [A snapshot was given up while only an absent server had its digest](closed/snapshot-skipped-for-an-absent-digest.md)
+- [A snapshot that release 0.7 wrote during a doubt kept its mark after a recheck](closed/mark-of-0-7-outlasted-a-recheck.md)
 - [While a server was away, lost copies of other servers' snapshots were not made again](closed/absent-server-held-up-others-copies.md)
 - [A snapshot's file got a final 404 while its holders were away](closed/absent-snapshot-got-a-404.md)
 - [A snapshot kept its mark of doubt after a recheck had settled that](closed/settled-doubt-stayed-in-snapshots.md)
@@ -354,6 +363,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Commits and digests
 
+- [No sum covered a record between its making and its writing](closed/no-sum-covered-a-record.md)
 - [A server that lacked many commits could stand for election for ever, and never fetch them](closed/candidate-never-fetches-its-commits.md)
 - [A resume on fewer servers deleted the only copies of old digests](closed/digests-lost-with-surplus-folders.md)
 - [A power cut could lose digests](closed/digests-not-synced.md)

@@ -87,6 +87,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [Guests](guests.md): lent servers have no vote, are never the only holders, and leave nothing behind.
 - [A restart copies no old steps](restarts-copy-nothing.md): repair lets the first 20 s of a shortage pass.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
+- [One catalogue of snapshots](a-catalogue-of-snapshots.md): one rule says what has become of each, for runs in any state, and the status counts them.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
 

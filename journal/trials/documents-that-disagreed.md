@@ -14,7 +14,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B3 | The table of errors had no 409 | Settled. It has the row |
 | B4 | P36 says that `latest` never gets a 404, but a waiting branch gives one | [Fixed in the code](../bugs/closed/latest-of-a-waiting-run.md). A run that has failed before its first step answers 409 |
 | B5 | P63 gives a pin of over an hour a 429, and `openapi.json` a 400 | [Fixed in the code](../bugs/closed/refusals-that-differed-from-the-promises.md) |
-| B6 | `leave` could go ahead without the copies of P149 | [Fixed in the code](../bugs/closed/leave-without-the-copies.md) for `leave NAME`. **Open** for [`leave --dir`](../bugs/open/local-leave-makes-one-copy.md), which succeeds with one copy elsewhere. P22 and P204 give it two minutes, in which a large store cannot be copied, and every restart and upgrade would have to try |
+| B6 | `leave` could go ahead without the copies of P149 | [Fixed in the code](../bugs/closed/leave-without-the-copies.md) for `leave NAME`. **Open** for [`leave --dir`](../bugs/closed/local-leave-made-one-copy.md), which succeeds with one copy elsewhere. P22 and P204 give it two minutes, in which a large store cannot be copied, and every restart and upgrade would have to try |
 | B7 | The least `--disk` was 300 MB or 200 MB | Settled. P73 and the help have the stronger 200 MB |
 | B8 | `--memory` was a bound, or only an aim | **Open,** as [a known issue](../bugs/open/server-can-run-out-of-memory.md) |
 | B9 | `submit` wants room for four steps (P120), or for more (P338) | Settled with no change. Whatever P120 refuses, P338 refuses too |

@@ -15,6 +15,7 @@
 #include "env/memory_account.h"
 #include "platform/files.h"
 #include "query/alerts.h"
+#include "query/shortage.h"
 
 namespace driftwell {
 namespace {
@@ -54,6 +55,23 @@ void describe_all_runs(Sheet& sheet, const PoolView& view) {
   sheet.gauge("driftwell_runs_steps", "The committed steps of all of the operator's runs together.", steps);
 }
 
+void describe_shortage(Sheet& sheet, const Shortage& shortage) {
+  sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortage.steps);
+  sheet.gauge("driftwell_snapshots_short_of_copies", "Snapshots with a file that has too few copies.",
+              shortage.snapshots);
+  sheet.gauge("driftwell_series_short_of_copies", "Series whose rows have too few copies.", shortage.series);
+  sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortage.bytes);
+  sheet.gauge("driftwell_unreadable_steps", "Held steps with a slice that no server here has.",
+              shortage.unreadable_steps);
+  sheet.gauge("driftwell_unreadable_snapshots", "Snapshots with a file that no server here has.",
+              shortage.unreadable_snapshots);
+  sheet.gauge("driftwell_unchecked_steps", "Held steps whose copies have not been counted since the servers changed.",
+              shortage.unchecked_steps);
+  sheet.gauge("driftwell_unchecked_servers",
+              "Servers whose snapshots and series have not been counted since the servers changed.",
+              shortage.unchecked_servers);
+}
+
 void describe_usage(Sheet& sheet, const PoolView& view) {
   for (const auto& lab : view.config->usage().given_by_labs()) {
     sheet.counter("driftwell_lab_core_seconds_total", "CPU time that a lab has given.", lab.second,
@@ -90,13 +108,7 @@ void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t sig
               count_votes(config, ids_of(view.plan->parents)));
   describe_all_runs(sheet, view);
   describe_usage(sheet, view);
-  const pb::Shortfall& shortfall = config.retention().shortfall();
-  sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortfall.steps());
-  sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortfall.bytes());
-  sheet.gauge("driftwell_unreadable_steps", "Held steps with a slice that no server here has.",
-              shortfall.unreadable_steps());
-  sheet.gauge("driftwell_unchecked_steps", "Held steps whose copies have not been counted since the servers changed.",
-              shortfall.unchecked_steps());
+  describe_shortage(sheet, shortage_of(view));
   if (view.history().empty()) return;
   const pb::Commit& commit = view.history().newest();
   sheet.gauge("driftwell_step", "The newest committed step.", commit.step());

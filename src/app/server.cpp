@@ -398,15 +398,24 @@ class Server {
       exit(EXIT_SUCCESS, "there is no leader to hand over to");
     pb::Command command;
     command.set_drain(config_.name);
+    command.set_wants_all_copies(wants_all_copies());
     node_->command(command, [this](const pb::Reply& reply) {
       if (reply.outcome() == pb::Reply::REFUSED) exit(EXIT_SUCCESS, reply.message());
       loop_.after(1s, [this] { ask_to_leave(); });
     });
   }
 
+  // No copy counts on a guest.
+  bool wants_all_copies() {
+    wants_all_copies_ = wants_all_copies_ || (!config_.is_guest && are_all_copies_awaited(config_.dir));
+    return wants_all_copies_;
+  }
+
   void obey(const pb::Decommission& order) {
     if (order.refused()) exit(kRefusedStatus, order.why());
     if (!order.lacking().empty()) exit(EXIT_SUCCESS, fmt::format("{}, but {}", order.why(), order.lacking()));
+    if (wants_all_copies() && !order.command().wants_all_copies() && !order.command().has_signed_request())
+      exit(EXIT_SUCCESS, fmt::format("{}, but only as for a restart", order.why()));
     clear_handover_note(config_.dir);
     end_process(EXIT_SUCCESS, order.why());
   }
@@ -452,6 +461,7 @@ class Server {
   std::shared_ptr<const pb::ClusterConfig> observed_config_;
   google::protobuf::Map<std::string, std::string> appended_notes_;  // Of the newest configuration, committed or not.
   bool leaving_ = false;
+  bool wants_all_copies_ = false;
 };
 
 }  // namespace

@@ -28,6 +28,7 @@ struct Options {
   std::string invitation;
   std::optional<uint64_t> steps;
   bool force = false;
+  bool restart = false;
   bool all = false;
 };
 
@@ -146,9 +147,10 @@ pid_t find_server(const std::filesystem::path& dir) {
 }
 
 // A lab's administrator has no operator's token, but may signal the server.
-void leave_locally(const std::filesystem::path& dir) {
+void leave_locally(const std::filesystem::path& dir, bool is_restart) {
   const pid_t pid = find_server(dir);
   HandoverNote note(dir);
+  const Descriptor lock = is_restart ? Descriptor() : await_all_copies(dir);
   if (::kill(pid, SIGTERM) != 0) throw Error("cannot signal process {}: {}", pid, std::strerror(errno));
   while (folder_is_locked(dir)) std::this_thread::sleep_for(std::chrono::milliseconds(50));
   if (const std::string why = note.read(); !why.empty()) {
@@ -159,7 +161,7 @@ void leave_locally(const std::filesystem::path& dir) {
 }
 
 void leave(const Options& options) {
-  if (!options.dir.empty()) return leave_locally(options.dir);
+  if (!options.dir.empty()) return leave_locally(options.dir, options.restart);
   if (options.server.empty() || options.pool.empty()) throw InputError("give either --dir, or a server and --pool");
   send_away(options, false);
 }
@@ -202,6 +204,11 @@ void add_control_commands(CLI::App& app) {
   add_pool_option(leaving, options->pool);
   leaving.add_option("--dir", options->dir, "The folder of a server on this machine; waits until it has gone")
       ->excludes(leaving.add_option("server", options->server, "Or, for an operator, any server's name"));
+  // Off by default, since some data then has one copy until the server is back. Turn it on for a restart or an upgrade,
+  // which then copies nothing that others have too. See journal/bugs/closed/local-leave-made-one-copy.md.
+  leaving
+      .add_flag("--restart", options->restart, "With --dir: it will be back at once, so copy only what it alone has")
+      ->needs("--dir");
   leaving.callback([options] { leave(*options); });
 
   CLI::App& removing = *app.add_subcommand("remove", "Have a server's data copied, and take it out of the membership");

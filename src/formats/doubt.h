@@ -25,5 +25,7 @@ inline std::string mark_of_results(Doubt doubt) {
 
 // Gives one of Driftwell's own snapshots this mark in place of any other, or none if it is empty. Throws DataError.
 void mark_snapshot(const std::filesystem::path& path, const std::string& mark);
+// Whether such a snapshot has any mark. Throws DataError.
+bool has_mark(const std::filesystem::path& path);
 
 }  // namespace driftwell

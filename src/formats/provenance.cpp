@@ -61,6 +61,11 @@ void mark_snapshot(const std::filesystem::path& path, const std::string& mark) {
   file.close();
 }
 
+bool has_mark(const std::filesystem::path& path) {
+  const hdf5::Handle file = hdf5::open_file(path, false);
+  return hdf5::has_child(file, kGroup) && hdf5::has_attribute(hdf5::open_child(file, kGroup), kDoubtAttribute);
+}
+
 Doubt read_doubt(const hdf5::Handle& file) {
   if (!hdf5::has_child(file, kGroup)) return Doubt::none;
   const hdf5::Handle group = hdf5::open_child(file, kGroup);

@@ -1,12 +1,15 @@
 """The digests of old steps survive damage to running servers' files, and the removal of a server that is down."""
 
 import json
+import os
 import signal
+from unittest import mock
 
 import pytest
 
+from support.file_faults import with_file_faults
 from support.program import wait_until
-from support.stored_steps import get_json, pool_of, wait_for_step
+from support.stored_steps import alerts_with, get_json, pool_of, status_of, wait_for_step
 
 STEPS = 6500  # The pool thins out all commits but the last 4,096.
 
@@ -61,6 +64,32 @@ def test_a_series_and_a_replay_wait_for_the_only_server_with_their_digest(labs):
     labs.servers["c"] = absent
     absent.start()
     assert get_json(labs, series)["steps"] == [3]
+
+
+def test_an_overdue_snapshot_waits_for_the_only_server_with_its_digest(tmp_path):
+    released = tmp_path / "released"
+    hung = with_file_faults(tmp_path, HUNG_FOLDER="/snapshots/run-", HUNG_UNTIL=released)
+    with mock.patch.dict(os.environ, hung), pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=2", "--dt", 2e-6, "--steps", STEPS - 600, "--audit-share", 0,
+                     "--snapshot-every", 71)
+        wait_for_step(labs, STEPS - 600)
+        wait_until(lambda: get_json(labs, "/v1/status")["oldest"] > 2000, "the earliest steps to go")
+        labs.operate("resume", "--steps", STEPS)
+        wait_until(lambda: all(has_all_digests(labs, name) for name in "abc"), "every server to have every digest")
+        absent = labs.servers.pop(max(set("abc") - {status_of(labs)["leader"]}))
+        absent.kill()
+        for name in labs.servers:
+            file_of(labs, name).unlink()
+        released.touch()
+
+        def outcome():
+            has_waited = any("of run run-1 waits" in labs.log(name).read_text() for name in labs.servers)
+            return alerts_with(labs, "digest") or (has_waited and "it waits")
+        assert wait_until(outcome, "a snapshot whose commit has been thinned out") == "it waits"
+        labs.servers[absent.name] = absent
+        absent.start()
+        listing = wait_until(lambda: not (found := get_json(labs, "/v1/snapshots"))["pending"] and found, "snapshots")
+        assert listing["missing_steps"] == []
 
 
 def test_a_replay_is_refused_for_good_if_every_server_lacks_its_digest(labs):

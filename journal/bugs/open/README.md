@@ -19,8 +19,6 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [A plain invitation of release 0.6 or older stays valid for almost any host](old-invitations-pose-as-hosts.md)
 - [A signed read, upload or `trust-disks` counts once on each server](signature-counts-on-each-server.md)
 - [A late release that names no pin ends a newer one](late-release-without-a-number.md)
-- [`leave --dir` leaves only one copy of an old step behind (open)](local-leave-makes-one-copy.md)
-- [A submitter who brings back a replaced run raises an alert for the whole pool (open)](submitters-recovered-run-raises-an-alert.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](more-harm-outlasts-a-revocation.md)
@@ -38,8 +36,6 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Smaller holes in trust (open)](smaller-holes-in-trust.md)
 - [A run kept at most 1,000 steps, whatever the disks held](thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](small-runs-pass-their-cores.md)
-- [Snapshot files that a leader's crash has left can make `remove` refuse](left-over-snapshot-blocks-a-removal.md)
-- [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](receipts-are-not-handed-over.md)
 - [The first `submit` can replace a server's certificate, so that an open page finds no server](first-submit-changes-the-certificate.md)
 - [`submit` can be refused after a resting server's `--disk` has been raised](old-size-of-a-resting-disk.md)
 - [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "cluster/catalog/snapshot_catalogue.h"
 #include "cluster/catalog/snapshot_schedule.h"
 
 namespace driftwell {
@@ -50,14 +51,24 @@ SnapshotDebt debt_of(const pb::ClusterConfig& config, const Histories& histories
                      std::optional<ListedSnapshots> listed) {
   const std::vector<const pb::Run*> writers = writers_that_go_with(config, run);
   if (writers.empty()) return SnapshotDebt::none;
-  const std::set<uint64_t> owing = ids_in_note(config, kOwingRunsNote);
-  const auto is_mending = [&](const pb::Run* writer) { return is_mending_snapshots(config, writer->id()); };
-  const auto is_owing = [&](const pb::Run* writer) { return owing.contains(writer->id()); };
+  const SnapshotSummary noted = SnapshotSummary::noted_in(config);
+  const auto is_mending = [&](const pb::Run* writer) { return noted.is_mending(writer->id()); };
+  const auto has_obstacle = [&](const pb::Run* writer) { return noted.obstacles.contains(writer->id()); };
   const auto has_one_due = [&](const pb::Run* writer) { return has_snapshot_due(config, histories, *writer, run); };
+  // A departure may have counted on its being written again, since the listing began.
+  const auto lacks_one = [&](const pb::Run* writer) {
+    return noted.unreadable.contains(writer->id()) &&
+           std::ranges::any_of(noted.unreadable.at(writer->id()), [&](const auto& entry) {
+             return entry.first < SnapshotFate::lost && &run_with_step(config, run, entry.second.first) == writer;
+           });
+  };
   if (std::ranges::any_of(writers, is_mending)) return SnapshotDebt::due;
-  if (std::ranges::any_of(writers, is_owing) || listed == ListedSnapshots::away) return SnapshotDebt::stuck;
-  if (std::ranges::any_of(writers, has_one_due) || listed == ListedSnapshots::lost) return SnapshotDebt::due;
-  return listed ? SnapshotDebt::none : SnapshotDebt::unknown;
+  if (listed == ListedSnapshots::away) return SnapshotDebt::stuck;
+  if (listed == ListedSnapshots::lost)
+    return std::ranges::any_of(writers, has_obstacle) ? SnapshotDebt::stuck : SnapshotDebt::due;
+  if (std::ranges::any_of(writers, has_one_due)) return SnapshotDebt::due;
+  if (!listed) return SnapshotDebt::unknown;
+  return std::ranges::any_of(writers, lacks_one) ? SnapshotDebt::due : SnapshotDebt::none;
 }
 
 }  // namespace driftwell

@@ -1,5 +1,5 @@
-// Which scheduled snapshots the pool still owes, and would lose with a run. The leader commits each of these notes
-// before the step that relies on it, so later commands and later leaders know of it.
+// Which scheduled snapshots the pool still owes, and would lose with a run. The leader commits its
+// catalogue before a departure relies on it, so later commands and later leaders know of that.
 #pragma once
 
 #include <optional>
@@ -11,17 +11,10 @@
 
 namespace driftwell {
 
-// The runs that lack a snapshot which the pool has undertaken to write again, because a departure counted on that, or
-// because a mending has ended without it. Their deletion would make the loss final.
-constexpr const char* kOwingRunsNote = "snapshot_owing_runs";
-// The servers that may have gone without handing over their files of deleted runs.
-constexpr const char* kUnsettledServersNote = "snapshot_unsettled_servers";
 // The runs that may no longer replace their old ones, since a snapshot for which they waited has been skipped.
 constexpr const char* kWithdrawnReplacementsNote = "snapshot_withdrawn_replacements";
-// How many snapshots the pool should have, which shows whether a silent server hides any. See SnapshotCensus.
-constexpr const char* kSnapshotCensusNote = "snapshot_census";
 
-// Each of the first three notes has one ID on a line.
+// That note has one ID on a line.
 std::set<uint64_t> ids_in_note(const pb::ClusterConfig& config, const char* key);
 std::string note_of_ids(const std::set<uint64_t>& ids);
 
@@ -36,7 +29,7 @@ enum class SnapshotDebt {
 };
 // What would become impossible to write if the run were deleted or replaced. No change may hide a run unless this gives
 // `none`, or the operator has given the snapshots up. `listed` must come from a listing that began after the change was
-// asked for, since the notes know only of the losses that the leader has noticed.
+// asked for, since the catalogue knows only of the losses that the leader has noticed.
 SnapshotDebt debt_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
                      std::optional<ListedSnapshots> listed);
 // Is part of the refusal of a deletion whose debt is `due`, by which `driftwell delete` knows to wait.

@@ -96,9 +96,4 @@ Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
   return first_due_from(run, noted_end(config, run));
 }
 
-bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run) {
-  const auto note = config.notes().find(kMendedSnapshotsNote);
-  return note != config.notes().end() && note->second.find(run_id_text(run)) != std::string::npos;
-}
-
 }  // namespace driftwell

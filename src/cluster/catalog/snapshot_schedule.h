@@ -41,8 +41,4 @@ uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run);
 Step first_due_from(const pb::Run& run, uint64_t step);
 Step next_due(const pb::ClusterConfig& config, const pb::Run& run);
 
-// Has a line "RUN" for each run of which a lost snapshot is being written and copied again.
-constexpr const char* kMendedSnapshotsNote = "snapshot_mending";
-bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run);
-
 }  // namespace driftwell

@@ -15,9 +15,9 @@ namespace driftwell {
 // The server that is asked about. An answer holds only while all of this stays the same.
 struct Leaver {
   ServerId id = 0;
-  bool for_good = false;     // It is being removed, so its disk will never return.
-  bool is_own_wish = false;  // It may only be restarting, so one copy elsewhere is enough.
-  bool is_down = false;      // Nothing can be fetched from it.
+  bool for_good = false;    // It is being removed, so its disk will never return.
+  bool is_restart = false;  // It should soon be back, so one copy elsewhere is enough.
+  bool is_down = false;     // Nothing can be fetched from it.
 
   bool operator==(const Leaver&) const = default;
 };

@@ -14,6 +14,7 @@
 #include "cluster/catalog/guests.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/snapshot_catalogue.h"
 #include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
@@ -461,6 +462,8 @@ pb::Reply CommandRunner::pardon_all() {
   }
   for (const pb::Alert& alert : draft.alerts()) withdrawn += fmt::format("Withdrew {}\n", quote_briefly(alert.text()));
   draft.clear_alerts();
+  if (const uint64_t lost = forget_lost_snapshots(draft); lost > 0)
+    withdrawn += fmt::format("Withdrew the reports of {} lost snapshots.\n", lost);
   return reply;
 }
 

@@ -258,8 +258,8 @@ Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) cons
   if (state.has_work || state.presence == Leaving::Presence::unknown || is_guest(lead_.config(), server))
     return dependence;
   // The question starts the copying, which goes on beside that of the steps.
-  const Handover rest =
-      context_.options.handover({server, state.for_good, state.is_own_wish, state.presence == Leaving::Presence::down});
+  const Handover rest = context_.options.handover(
+      {server, state.for_good, state.is_restart(), state.presence == Leaving::Presence::down});
   if (rest.is_safe() || dependence.kind == Dependence::Kind::wait) return dependence;
   if (rest.is_copying()) return {};
   return {.kind = Dependence::Kind::needed,

@@ -15,12 +15,14 @@ constexpr int kTimeoutsToAskToJoin = 3;
 
 // An order is enough for all that a weaker one asks.
 auto strength_of(const pb::Command& order) {
-  return std::tuple(order.has_remove(), order.has_remove() && order.force(), order.has_signed_request());
+  return std::tuple(order.has_remove(), order.has_remove() && order.force(), order.has_signed_request(),
+                    order.wants_all_copies());
 }
 
 std::optional<pb::Command> order_of(const pb::Departure& record, const std::string& name, Signatures& signatures) try {
   pb::Command order;
   order.set_drain(name);
+  order.set_wants_all_copies(record.wants_all_copies());
   if (record.has_order()) {
     order = signatures.read_order(record.order()).command;
     *order.mutable_signed_request() = record.order();
@@ -96,6 +98,7 @@ void DepartureList::order(const pb::Command& order, uint64_t incarnation) {
     entry.record.clear_has_ended();
   }
   entry.order = order;
+  entry.record.set_wants_all_copies(order.wants_all_copies());
   if (order.has_signed_request()) *entry.record.mutable_order() = order.signed_request();
 }
 
@@ -167,7 +170,10 @@ bool DepartureList::may_have_last_recent_copy(ServerId server, Instant now) cons
 Leaving DepartureList::observe(ServerId server, const Observation& seen) {
   Entry& entry = entries_.at(server);
   entry.is_free &= !seen.has_work;
-  Leaving state{.for_good = entry.for_good(), .is_own_wish = !entry.record.has_order(), .has_work = seen.has_work};
+  Leaving state{.for_good = entry.for_good(),
+                .is_own_wish = !entry.record.has_order(),
+                .wants_all_copies = entry.record.wants_all_copies(),
+                .has_work = seen.has_work};
   if (seen.takes_part) {
     entry.record.clear_has_ended();  // It has missed its dismissal, and the pool needs it now.
     entry.outside_since.reset();

@@ -24,12 +24,15 @@ struct Leaving {
     left_out,    // It is not, but it runs.
     down,
   };
-  bool for_good = false;     // Its disk will never return, so it must also outlast its recent steps.
-  bool is_own_wish = false;  // It may only be restarting, so it waits for no copy of what others have too.
+  bool for_good = false;          // Its disk will never return, so it must also outlast its recent steps.
+  bool is_own_wish = false;       // No operator has ordered it, so nothing can keep the server.
+  bool wants_all_copies = false;  // With such a wish: it may stay away.
   Presence presence = Presence::unknown;
   bool has_work = false;                    // It has a part in a step that is under way.
   std::map<RunId, uint64_t> newest_stored;  // If it is left out, since no inventory asks it then.
 
+  // Then it waits for no copy of what others have too.
+  bool is_restart() const { return is_own_wish && !wants_all_copies; }
   bool operator==(const Leaving&) const = default;
 };
 

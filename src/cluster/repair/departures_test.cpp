@@ -116,5 +116,22 @@ TEST_F(DeparturesTest, AnAbsentServerIsNotNeededForStepsFromAfterItWent) {
   EXPECT_EQ(verdict_while_copying(20), Kind::free);
 }
 
+TEST_F(DeparturesTest, AnAbsentServerIsNotNeededForAStepThatHadBeenLetGo) {
+  constexpr RunId kRun = 7;
+  config.add_runs()->set_id(kRun);
+  const Participants participants;
+  const std::set<ServerId> present;
+  const std::map<RunId, Step> ends{{kRun, {20}}};
+  const RunStep step{kRun, {10}};
+  const RepairPlan plan{.unreadable = {step}, .short_of_copies = {step}};
+  const InventoryFindings found{config, participants, present, {}, {{step, {.is_promised = true}}}, plan, ends};
+  const Leaving dead{.for_good = true, .presence = Presence::down};
+  EXPECT_EQ(judge_dependence(server_id("a"), dead, found).kind, Kind::needed);
+  pb::Retention::KeptAgain& again = *config.mutable_retention()->add_kept_again();
+  again.set_run(kRun);
+  again.add_steps(10);
+  EXPECT_EQ(judge_dependence(server_id("a"), dead, found).kind, Kind::free);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -34,7 +34,7 @@ bool is_from_later(const RunStep& step, const InventoryFindings& found) {
 }  // namespace
 
 // A server that is present says what it stores. One that is absent may have any copy that is lacking, of the steps from
-// before it went.
+// before it went. A step that the pool had let go is on no server until it has been seen again.
 Dependence judge_dependence(ServerId server, const Leaving& state, const InventoryFindings& found) {
   const pb::ClusterConfig& config = found.config;
   const RepairPlan& plan = found.plan;
@@ -51,11 +51,15 @@ Dependence judge_dependence(ServerId server, const Leaving& state, const Invento
                                           : (wanted.is_promised || is_left_out) &&
                                                 plan.short_of_copies.contains(step) && !is_from_later(step, found);
     if (!depends_on_it) continue;
+    const bool was_let_go =
+        plan.unreadable.contains(step) && is_kept_again(config.retention(), step.first, step.second);
+    if (was_let_go && !is_present) continue;
     if (plan.being_copied.contains(step)) return {.is_being_copied = true};
     if (!wanted.is_promised) continue;
     if (!plan.unreadable.contains(step)) {
-      if (is_present || !state.is_own_wish) without_room.insert(step);  // One copy is enough for a restart.
-    } else if (is_anyone_absent || plan.disputed.contains(step)) {      // Or else it is lost with this server too.
+      if (is_present || !state.is_restart()) without_room.insert(step);  // One copy is enough for a restart.
+    } else if ((is_anyone_absent && !was_let_go) || plan.disputed.contains(step)) {
+      // Or else it is lost with this server too.
       unreadable.insert(step);
     }
   }
@@ -73,7 +77,7 @@ Dependence judge_dependence(ServerId server, const Leaving& state, const Invento
     if (is_here) machines_here.insert(machine);
   }
   const bool awaits_second_machine =
-      is_any_promised && !state.is_own_wish && machines_here.size() == 1 && machines.size() > 1;
+      is_any_promised && !state.is_restart() && machines_here.size() == 1 && machines.size() > 1;
 
   std::vector<std::string> reasons;
   if (awaits_second_machine) reasons.emplace_back("only one machine is here, so no second copies can be made");

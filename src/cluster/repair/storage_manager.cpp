@@ -313,7 +313,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
                      !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,
                      parts_.disks.is_slow(id),
                      {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
-    inventory[id].is_needed_only_as_last_holder = leaving_.contains(id) && leaving_.at(id).state.is_own_wish;
+    inventory[id].is_needed_only_as_last_holder = leaving_.contains(id) && leaving_.at(id).state.is_restart();
     inventory[id].usable_bytes = status.disk().usable_bytes();
   }
   const std::set<ServerId> present = ids_of(inventory);
@@ -347,7 +347,7 @@ bool StorageManager::awaits_returns(const std::set<ServerId>& present) const {
     return (!present.contains(id) || leaving_.contains(id)) && !is_guest(config, id);
   };
   return parts_.ledger.short_for(parts_.context.now()) < parts_.context.options.timing.wait_for_holders &&
-         std::ranges::all_of(leaving_, [](const auto& entry) { return entry.second.state.is_own_wish; }) &&
+         std::ranges::all_of(leaving_, [](const auto& entry) { return entry.second.state.is_restart(); }) &&
          !names_of_members(config, may_return).empty();
 }
 
@@ -511,7 +511,9 @@ void StorageManager::act_on_losses() {
 
   for (const pb::Run& run : config.runs()) {
     const std::string& text = report.alerts[run.id()];
-    if (replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
+    const bool is_a_loss = !text.empty() && !report.runs_without_a_loss.contains(run.id());
+    replicator.set_alert(let_go_alert(run.id()), is_a_loss ? "" : text, run.id());
+    if (replicator.set_alert(fmt::format("unreadable {:x}", run.id()), is_a_loss ? text : "", run.id()) && is_a_loss) {
       parts_.context.event("lasting step cannot be read");
     }
   }

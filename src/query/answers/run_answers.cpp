@@ -12,6 +12,7 @@
 #include "query/answers/snapshots.h"
 #include "query/client_wait.h"
 #include "query/records.h"
+#include "query/shortage.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -87,11 +88,15 @@ Json describe_replays(const PoolView& view) {
   return replays;
 }
 
-Json describe(const pb::Shortfall& shortfall) {
-  return {{"steps", shortfall.steps()},
-          {"bytes", shortfall.bytes()},
-          {"unreadable_steps", shortfall.unreadable_steps()},
-          {"unchecked_steps", shortfall.unchecked_steps()}};
+Json describe(const Shortage& shortage) {
+  return {{"steps", shortage.steps},
+          {"snapshots", shortage.snapshots},
+          {"series", shortage.series},
+          {"bytes", shortage.bytes},
+          {"unreadable_steps", shortage.unreadable_steps},
+          {"unreadable_snapshots", shortage.unreadable_snapshots},
+          {"unchecked_steps", shortage.unchecked_steps},
+          {"unchecked_servers", shortage.unchecked_servers}};
 }
 
 Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
@@ -310,7 +315,7 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
                {"replays", describe_replays(view)},
                {"alerts", alerts_of(view, std::move(signed_alerts))},
-               {"short_of_copies", describe(config.retention().shortfall())},
+               {"short_of_copies", describe(shortage_of(view))},
                {"servers", describe_servers(view, *reply)}});
   json.update(usage_json(config, view.histories, *reply));
   HttpResponse response = json_response(json);

@@ -20,7 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr auto kCheckingTime = 500ms;  // A listing reads new and changed files for this long.
+constexpr auto kCheckingTime = 500ms;         // A listing reads new and changed files for this long.
+constexpr Duration kTimeToLearnOfALoss = 1s;  // From the catalogue, which the leader has committed before it asks.
 constexpr Duration kRestBetweenScrubs = 30s;
 constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
 constexpr uint64_t kDiskShare = 4;   // A file may take one part in so many of the free disk; the run needs the rest.
@@ -80,6 +81,7 @@ void SnapshotFolder::scrub() {
     try {
       pool_.watch.sleep(kRestBetweenScrubs);
       for (const RunId run : runs_with_folders()) {
+        remove_old_drafts(run);
         for (const fs::path& path : entries_named(folder_of(run), R"(snapshot_[0-9.]+hdf5)")) {
           const Instant began = pool_.watch.now();
           run_serially([&] { scrub_file(run, path); });
@@ -89,6 +91,15 @@ void SnapshotFolder::scrub() {
     } catch (const std::exception& error) {
       spdlog::debug("the scrub of snapshots begins again: {}", error.what());
     }
+  }
+}
+
+// A process that is killed leaves its drafts. Others may share the folder, but no leader waits this long for a file.
+void SnapshotFolder::remove_old_drafts(RunId run) const {
+  for (const fs::path& path : entries_named(folder_of(run), R"(\.snapshot_[0-9.]+hdf5\.[0-9]+-[0-9]+\.partial)")) {
+    std::error_code gone;
+    const fs::file_time_type written = fs::last_write_time(path, gone);
+    if (!gone && fs::file_time_type::clock::now() - written > 2 * kLongestStoring) fs::remove(path, gone);
   }
 }
 
@@ -164,21 +175,34 @@ pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {
   return files;
 }
 
-// Any member may ask for this, so this server sees for itself that the snapshot is whole without those files.
+// Any member may ask for this, so this server sees for itself that the snapshot is whole without those files. A listing
+// can be forged, so the files of a snapshot that will never be written again are only set aside.
 void SnapshotFolder::remove_replaced_files(RunId run, Step step) {
   const PoolView view = pool_.watch.view()->for_run(run);
-  if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) return;
-  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step);
+  if (view.run().id() != 0 && writer_of(view, step).id() != run) return;
+  const bool is_final = !is_still_written(view, step);
+  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::look);
   const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  // Two servers that miss different ones could each keep the other's writing.
+  if (whole.empty() || (is_final && !listing.silent.empty())) return;
+  const uint64_t layout = whole.begin()->second.receipt().layout();
+  const std::lock_guard lock(publishing_mutex_);
   for (const ListedFile& file : listing.files[step]) {
     if (file.server() != view.self || !is_replaced(file, whole)) continue;
     const fs::path path = folder_of(run) / file.name();
-    const std::lock_guard lock(publishing_mutex_);
     // The listing came through other servers, and may be old.
-    std::optional<ListedFile> now = checker_.glance_at(path, &view.run(), step, {});
-    const bool is_of_this_writing = now && now->receipt().layout() == whole.begin()->second.receipt().layout();
-    if (is_of_this_writing && is_being_finished(now->receipt())) continue;
-    if (now && is_replaced(*now, whole)) remove_with_receipt(path);
+    const std::optional<ListedFile> now = checker_.glance_at(path, find_run(*view.config, run), step, {});
+    if (!now || !is_replaced(*now, whole)) continue;
+    if (now->receipt().layout() == layout && is_being_finished(now->receipt())) continue;
+    if (!is_final) remove_with_receipt(path);
+    if (is_final && !now->is_damaged()) set_aside_with_receipt(path, now->receipt().layout());
+  }
+  // If this writing were lost, such a receipt would say that it had been taken away.
+  for (const ListedFile& left : listing.left_receipts[step]) {
+    const fs::path path = folder_of(run) / left.name();
+    const std::optional<pb::SnapshotReceipt> receipt =
+        left.server() == view.self ? receipt_left_by(path) : std::nullopt;
+    if (receipt && receipt->layout() != layout) remove_with_receipt(path);
   }
 }
 
@@ -192,13 +216,16 @@ bool SnapshotFolder::is_left_over(const PoolView& view, const ListedFile& own, c
 }
 
 // The same goes for this. A finished file is replaced only if its snapshot has lost another.
-bool SnapshotFolder::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
-  const PoolView view = pool_.watch.view()->for_run(run);
+bool SnapshotFolder::is_to_be_mended(RunId run, Step step) {
+  const auto knows_of_a_loss = [&](const PoolView& now) {
+    const SnapshotSummary summary = SnapshotSummary::noted_in(*now.config);
+    return summary.is_mending(run) || summary.obstacles.contains(run);
+  };
+  const PoolView view = pool_.watch.wait(kTimeToLearnOfALoss, knows_of_a_loss)->for_run(run);
   if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) throw DataError("that snapshot is not finished");
-  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step);
-  const std::vector<ListedFile>& files = listing.files[step];
-  return whole_files(view, step, files).empty() &&
-         (files.empty() || has_lost_a_file(files, listing.excused, new_layout));
+  const auto verdicts = judge_snapshots(view, ask_for_files(pool_.engine, view, Audience::everyone, step),
+                                        SnapshotCatalogue::noted_in(*view.config), step);
+  return verdicts.contains(step) && verdicts.at(step).fate == SnapshotFate::to_be_written;
 }
 
 // Any member may lead, and a leader can turn the note back. So this server also goes by what it has seen of the note
@@ -229,9 +256,7 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
     throw DataError("a bad snapshot task");
   const RunId run = task.run() != 0 ? task.run() : task.version().run();
   const Step step{task.version().step()};
-  if (task.is_mending() ? !is_to_be_mended(run, step, begin_receipt(task, 0, {}).layout())
-                        : !is_to_be_written(run, step))
-    return;
+  if (task.is_mending() ? !is_to_be_mended(run, step) : !is_to_be_written(run, step)) return;
   const ViewPtr view = pool_.watch.view();
   const pb::Run* stored_in = find_run(*view->config, task.version().run());
   const bool is_frame = stored_in && stored_in->replay().has_first_frame() && stored_in->last_step() != step.value;
@@ -281,7 +306,7 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
   draft.sync();
   const std::lock_guard lock(publishing_mutex_);
   // Another member's task may have been slow on purpose, and must not replace a finished file.
-  if (task.is_mending() ? !is_to_be_mended(run, step, receipt.layout()) : is_finished(run, step)) return;
+  if (task.is_mending() ? !is_to_be_mended(run, step) : is_finished(run, step)) return;
   write_receipt(path, receipt);
   draft.publish();
   draft.sync_folder();

@@ -37,13 +37,14 @@ class SnapshotFolder {
 
  private:
   std::vector<RunId> runs_with_folders() const;
+  void remove_old_drafts(RunId run) const;
   void scrub_file(RunId run, const std::filesystem::path& path);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
   std::filesystem::path make_folder_of(RunId run) const;
   void remove_replaced_files(RunId run, Step step);
   bool is_left_over(const PoolView& view, const ListedFile& own, const ListedFile& offered);
-  bool is_to_be_mended(RunId run, Step step, uint64_t new_layout);
+  bool is_to_be_mended(RunId run, Step step);
   bool is_finished(RunId run, Step step) const;
   bool is_to_be_written(RunId run, Step step) const;
   void write_file(const pb::SnapshotTask& task);

@@ -6,10 +6,10 @@
 #include <fstream>
 #include <sstream>
 
-#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/consensus/quorum.h"
 #include "query/answers/snapshot_notes.h"
+#include "query/shortage.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -31,47 +31,6 @@ constexpr int kMaxSilences = 10;
 // A failed heir rests for this long, and the longer the more of the leader's time it has taken.
 constexpr auto kRestOfAFailedHeir = 1min;
 constexpr int kRestOverWaiting = 10;
-// An absence that is shorter than this, as for a restart, has no file copied again.
-constexpr auto kLongAbsence = 1h;
-
-Places places_of(const pb::ClusterConfig& config, const std::function<bool(const pb::MemberEntry&)>& counts) {
-  std::set<std::string_view> labs;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (!member.server().is_guest() && counts(member)) labs.insert(member.server().lab());
-  }
-  Places places;
-  for (const pb::MemberEntry& member : config.members()) {
-    const pb::Server& server = member.server();
-    if (counts(member)) places[server_id(server.name())] = labs.size() > 1 ? server.lab() : server.machine();
-  }
-  return places;
-}
-
-Places places_of_members(const pb::ClusterConfig& config) {
-  return places_of(config, [](const pb::MemberEntry&) { return true; });
-}
-
-Places machines_of_members(const pb::ClusterConfig& config) {
-  Places machines;
-  for (const pb::MemberEntry& member : config.members())
-    machines[server_id(member.server().name())] = member.server().machine();
-  return machines;
-}
-
-std::vector<ListedFile> files_in_one_place(std::span<const ListedFile> files, Places places) {
-  const std::map<std::string, ListedFile> whole = whole_snapshot(files, nullptr);
-  std::map<std::string, std::set<std::string_view>> places_of_file;
-  for (const ListedFile& file : files) {
-    if (whole.contains(file.name()) && can_stand_in(file, whole.at(file.name()))) {
-      places_of_file[file.name()].insert(places[file.server()]);
-    }
-  }
-  std::vector<ListedFile> found;
-  for (const auto& [name, file] : whole) {
-    if (places_of_file[name].size() < 2) found.push_back(file);
-  }
-  return found;
-}
 
 // Of the servers that stay and are present.
 Places places_of_stayers(const PoolView& view) {
@@ -82,19 +41,7 @@ Places places_of_stayers(const PoolView& view) {
 }
 
 size_t places_wanted(const Leaver& leaver, const Places& staying) {
-  std::set<std::string_view> places;
-  for (const auto& [server, place] : staying) places.insert(place);
-  return leaver.is_own_wish || places.size() < 2 ? 1 : 2;
-}
-
-// The servers that have inherited from this one, or it from them.
-std::set<ServerId> partners_of(ServerId server, const pb::ClusterConfig& config) {
-  std::set<ServerId> partners;
-  for (const auto& [giver, heir] : heirs_in(config)) {
-    if (giver == server) partners.insert(heir);
-    if (heir == server) partners.insert(giver);
-  }
-  return partners;
+  return leaver.is_restart || count_places(staying) < 2 ? 1 : 2;
 }
 
 // A server keeps its heir, and otherwise gets one in another lab that has inherited from few.
@@ -157,47 +104,28 @@ class HeirChoice {
   std::map<ServerId, int> inheritances_;  // Of each server that may inherit.
 };
 
-// No listing shows a small snapshot of which two such servers have all copies. Nor does the census have it, if version
-// 0.6 deleted its run.
-std::string doubt_about_unlisted_partners(ServerId server, const std::set<ServerId>& silent,
-                                          const pb::ClusterConfig& config) {
-  const std::set<uint64_t> unsettled = ids_in_note(config, kUnsettledServersNote);
-  for (const ServerId id : partners_of(server, config)) {
-    const pb::MemberEntry* partner = find_member(config, id);
-    if (partner && !silent.contains(id)) continue;
-    const bool has_gone = !partner || (partner->departure().has_ended() && partner->departure().has_order());
-    if (has_gone && !unsettled.contains(id)) continue;
-    if (!partner) return "it and a server that was removed may have all copies of a deleted run's snapshot";
-    return fmt::format("it and {}, which is absent too, may have all copies of a deleted run's snapshot",
-                       partner->server().name());
-  }
-  return "";
+// Why a silent server must not be given up for the sake of this snapshot, or nothing.
+std::string doubt_about_last_copies(const PoolView& view, Step step, const SnapshotVerdict& verdict) {
+  if (!verdict.may_need_a_silent_server || verdict.can_be_written_again) return "";
+  const bool is_living = view.run().id() != 0 && !view.run().hidden();
+  return fmt::format("it may have the last copy of a file of the {}run {}'s snapshot of step {}",
+                     is_living ? "" : "deleted ", run_id_text(view.selected), step.value);
 }
 
-// Why a silent server may have the last copy of a file of the selected run that will never be written again, or
-// nothing. Without a census, nobody knows whether such a snapshot was ever whole.
-std::string doubt_about_last_copies(const PoolView& view, const SnapshotListing& listing) {
-  const pb::Run& run = view.run();
-  for (const auto& [step, files] : listing.files) {
-    const bool can_be_written_again = run.id() != 0 && (!run.hidden() || was_scheduled(view, run, step));
-    if (can_be_written_again || !whole_files(view, step, files).empty()) continue;
-    return fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}",
-                       run_id_text(view.selected), step.value);
-  }
-  return "";
+// Until all members have been listed after an upgrade, the catalogue may lack a snapshot of which no file is in sight.
+std::string doubt_about_unknown_snapshots(const pb::ClusterConfig& config, const SnapshotSurvey::Findings& all,
+                                          uint64_t seen_of_deleted_runs) {
+  if (all.found.is_complete) return "";
+  const std::optional<uint64_t> counted = counted_before_the_catalogue(config);
+  const bool may_be_hidden = counted ? seen_of_deleted_runs < *counted : all.silent.size() > 1;
+  return may_be_hidden ? "it may have the last copy of a deleted run's snapshot from before the upgrade" : "";
 }
 
-// Without the silent server, a snapshot that is gone from its other holder would pass for one that was taken away.
-std::string doubt_about_lone_receipts(const SnapshotLook& look) {
-  const std::optional<std::pair<RunId, Step>> doubted = look.doubted_receipt();
-  if (!doubted) return "";
-  return fmt::format("it may have the last copy of run {}'s snapshot of step {}, whose other copy is gone",
-                     run_id_text(doubted->first), doubted->second.value);
-}
-
-bool has_note(const PoolView& view, const char* key, const std::string& value) {
-  const auto note = view.config->notes().find(key);
-  return (note == view.config->notes().end() ? "" : note->second) == value;
+// The number of snapshots of which a file or a receipt is listed.
+size_t count_listed_steps(const SnapshotListing& listing) {
+  return listing.files.size() + std::ranges::count_if(listing.left_receipts, [&](const auto& entry) {
+           return !listing.files.contains(entry.first) && entry.second.size() > 1;
+         });
 }
 
 bool has_sound_copy(const SnapshotListing& listing, ServerId server, const ListedFile& file) {
@@ -268,10 +196,6 @@ std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const s
       copies.push_back(std::move(copy));
   }
   return copies;
-}
-
-std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config) {
-  return files_in_one_place(files, places_of_members(config));
 }
 
 void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const BodySink& sink) {
@@ -356,18 +280,12 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   const Leaver& leaver = progress.leaver;
   const Places staying = places_of_stayers(*view);
   const bool must_be_sure = leaver.for_good || leaver.is_down;
-  bool has_failed_to_list = false;
-  bool is_unlisted = false;
   std::string lack;
-  std::set<uint64_t> owing;
-  std::map<RunId, std::set<Step>> taken_away;
-  const SnapshotCensus noted = SnapshotCensus::noted_in(*view->config);
-  SnapshotLook seen(noted);
-  const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
-    seen.add(of_run, listing);
-    if (!listing.taken_away.empty()) taken_away[of_run.selected] = listing.taken_away;
+  uint64_t seen_of_deleted_runs = 0;
+  std::vector<std::pair<RunId, Step>> counted_on;  // To be written again, if the leaver has their last copies.
+  const auto visit = [&](const PoolView& of_run, const SnapshotListing& listing, SnapshotSurvey::Verdicts& verdicts) {
+    if (of_run.run().id() == 0) seen_of_deleted_runs += count_listed_steps(listing);
     const bool is_silent = listing.silent.contains(leaver.id);
-    has_failed_to_list |= is_silent && !leaver.is_down && has_snapshots(of_run.run());
     if (is_silent && !must_be_sure) return;
     // Nobody knows which files a silent server has, so all get their copies.
     const std::set<ServerId> sources = is_silent ? members_of(*view) : std::set{leaver.id};
@@ -376,56 +294,33 @@ void SnapshotHandover::take_inventory(Progress& progress) {
         progress.to_copy[of_run.selected].push_back(std::move(copy));
       }
     }
-    if (!is_silent) return;
-    if (lack.empty() && !noted.is_complete) lack = doubt_about_last_copies(of_run, listing);
-    is_unlisted = true;
-    if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
+    for (const auto& [step, verdict] : verdicts) {
+      if (!is_silent || !verdict.may_need_a_silent_server) continue;
+      if (lack.empty()) lack = doubt_about_last_copies(of_run, step, verdict);
+      if (verdict.can_be_written_again) counted_on.emplace_back(of_run.selected, step);
+    }
   };
-  const std::set<ServerId> silent = list_every_run(pool_.engine, *view, take);
-  const bool hides_deleted_runs = !view->config->deletions().empty() && silent.contains(leaver.id);
-  has_failed_to_list |= hides_deleted_runs && !leaver.is_down;
-  if (has_failed_to_list) {
+  const SnapshotSurvey::Findings all = survey_.take(*view, visit);
+  const bool may_have_files =
+      !all.found.runs.empty() || !all.found.is_complete || std::ranges::any_of(view->config->runs(), has_snapshots);
+  if (may_have_files && all.silent.contains(leaver.id) && !leaver.is_down) {
     progress.to_copy.clear();
     progress.next_try = pool_.watch.now() + kAfterFailure;
     if (++progress.silences == kMaxSilences)
       finish(progress, Handover::lacking("it does not list its files of snapshots"));
     return;
   }
-  // A run may be deleted until the note is committed, so only a later inventory can rely on it.
-  if (!progress.to_copy.empty() || !add_to_note(kOwingRunsNote, owing)) return;
-  if (lack.empty() && is_unlisted) lack = doubt_about_lone_receipts(seen);
-  if (lack.empty() && must_be_sure && hides_deleted_runs) {
-    lack = doubt_about_unlisted_partners(leaver.id, silent, *view->config);
-  }
-  if (lack.empty() && must_be_sure && silent.contains(leaver.id) && seen.has_missed_a_snapshot()) {
-    lack =
-        "it may have the last copy of a file of a deleted run's snapshot, which is not whole on the servers that "
-        "answer";
-  }
-  // Another silent server may still have a file of such a snapshot.
-  if (lack.empty() && silent.size() == silent.count(leaver.id)) note_taken_away(taken_away);
-  // It may go in spite of a lack, by force.
-  if (hides_deleted_runs && !lack.empty()) add_to_note(kUnsettledServersNote, {leaver.id});
+  // The receipts that show what has been taken away go with the leaver, so the catalogue must have that first.
+  if (!progress.to_copy.empty() || !survey_.commit(all.noted, all.found)) return;
+  // A run may be deleted until the catalogue says what it lacks, so only a later inventory can rely on that.
+  const auto was_noted = [&](const std::pair<RunId, Step>& snapshot) {
+    const SnapshotRecord* record = all.noted.find(snapshot.first, snapshot.second);
+    return record != nullptr && is_unreadable(record->fate);
+  };
+  if (!std::ranges::all_of(counted_on, was_noted)) return;
+  if (lack.empty() && must_be_sure && all.silent.contains(leaver.id))
+    lack = doubt_about_unknown_snapshots(*view->config, all, seen_of_deleted_runs);
   finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
-}
-
-void SnapshotHandover::settle(const PoolView& view, const std::set<ServerId>& silent, const std::set<RunId>& lacking,
-                              const std::set<RunId>& left_unmended) {
-  add_to_note(kOwingRunsNote, left_unmended);
-  const auto is_departing = [](const pb::MemberEntry& member) {
-    return member.has_departure() && !member.departure().has_ended();
-  };
-  if (std::ranges::any_of(view.config->members(), is_departing)) return;
-  const std::set<ServerId> members = members_of(view);
-  const auto is_unlisted = [&](ServerId id) { return silent.contains(id); };
-  const auto keep_only = [&](const char* key, const std::function<bool(uint64_t)>& stays) {
-    std::set<uint64_t> ids = ids_in_note(*pool_.watch.view()->config, key);
-    if (std::erase_if(ids, std::not_fn(stays)) > 0) commit_note(key, note_of_ids(ids));
-  };
-  keep_only(kOwingRunsNote, [&](RunId run) { return lacking.contains(run); });
-  keep_only(kUnsettledServersNote, [&](ServerId id) {
-    return members.contains(id) ? is_unlisted(id) : std::ranges::any_of(partners_of(id, *view.config), is_unlisted);
-  });
 }
 
 void SnapshotHandover::copy_batch(Progress& progress) {
@@ -500,22 +395,6 @@ bool SnapshotHandover::add_copies(RunId run, SnapshotListing& listing, std::span
   return has_more || !failed.empty();
 }
 
-void SnapshotHandover::note_silent(const std::set<ServerId>& silent) {
-  std::erase_if(silent_since_, [&](const auto& entry) { return !silent.contains(entry.first); });
-  for (const ServerId server : silent) silent_since_.try_emplace(server, pool_.watch.now());
-}
-
-std::set<ServerId> SnapshotHandover::expected_back(std::set<ServerId> silent) const {
-  for (const auto& [server, since] : silent_since_) {
-    if (pool_.watch.now() - since >= kLongAbsence) silent.erase(server);
-  }
-  return silent;
-}
-
-void SnapshotHandover::note_census(const SnapshotCensus& census) {
-  if (census != SnapshotCensus::noted_in(*pool_.watch.view()->config)) commit_note(kSnapshotCensusNote, census.note());
-}
-
 std::map<ServerId, SnapshotHandover::Fault> SnapshotHandover::order_copies(
     RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {
   const Heirs before = heirs_in(*pool_.watch.view()->config);
@@ -552,37 +431,11 @@ std::map<ServerId, SnapshotHandover::Fault> SnapshotHandover::order_copies(
   return faults;
 }
 
-// The receipts that say so go with the server that departs.
-void SnapshotHandover::note_taken_away(const std::map<RunId, std::set<Step>>& steps) {
-  const ViewPtr view = pool_.watch.view();
-  const std::string note = note_of_taken_steps(*view, steps);
-  if (!has_note(*view, kTakenStepsNote, note)) commit_note(kTakenStepsNote, note);
-}
-
 void SnapshotHandover::note_heirs(const Heirs& heirs) {
   if (heirs == heirs_in(*pool_.watch.view()->config)) return;
   std::string note;
   for (const auto& pair : heirs) note += fmt::format("{} {}\n", pair.first, pair.second);
-  commit_note(kHeirsNote, note);
-}
-
-bool SnapshotHandover::add_to_note(const char* key, const std::set<uint64_t>& ids) {
-  std::set<uint64_t> noted = ids_in_note(*pool_.watch.view()->config, key);
-  if (std::ranges::includes(noted, ids)) return true;
-  noted.insert(ids.begin(), ids.end());
-  commit_note(key, note_of_ids(noted));
-  return false;
-}
-
-void SnapshotHandover::commit_note(const char* key, const std::string& value) {
-  pb::Command command;
-  command.mutable_note()->set_key(key);
-  command.mutable_note()->set_value(value);
-  const auto is_noted = [&](const PoolView& view) { return has_note(view, key, value); };
-  if (pool_.commands.send(command).outcome() != pb::Reply::DONE ||
-      !is_noted(*pool_.watch.wait(kAfterFailure, is_noted))) {
-    throw Error("the pool has no leader");
-  }
+  commit_note(pool_, kHeirsNote, note);
 }
 
 }  // namespace driftwell

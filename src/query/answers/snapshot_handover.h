@@ -5,10 +5,8 @@
 #pragma once
 
 #include "cluster/consensus/handover.h"
-#include "query/answers/snapshot_census.h"
 #include "query/answers/snapshot_listing.h"
-#include "query/answers/snapshot_sets.h"
-#include "query/answers/step_reader.h"
+#include "query/answers/snapshot_survey.h"
 
 namespace driftwell {
 
@@ -26,8 +24,6 @@ std::set<ServerId> with_their_givers(const std::set<ServerId>& servers, const He
 // The members that are being drained or removed, or have been drained and are not back.
 // With all guests, which may depart at any moment.
 std::set<ServerId> departing_members(const pb::ClusterConfig& config);
-// Two copies are safe from one outage if their servers have different places: labs, or machines if there is one lab.
-using Places = std::map<ServerId, std::string_view>;
 
 struct WantedCopy {
   ListedFile source;
@@ -37,9 +33,6 @@ struct WantedCopy {
 // the servers that stay.
 std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const std::set<ServerId>& sources,
                                       const Places& staying, size_t wanted);
-// Of the files that are listed for one step, one copy of each that is in only one lab, if they make a whole snapshot.
-// In a pool of one lab, machines stand for labs.
-std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config);
 
 // Fetches a file of that run from `file.server()`. Throws Error, before the last piece, unless it arrives whole.
 void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const BodySink& sink);
@@ -51,7 +44,7 @@ Bytes read_snapshot_piece(const std::filesystem::path& path, uint64_t offset);
 // The leader's part.
 class SnapshotHandover {
  public:
-  explicit SnapshotHandover(const PoolAccess& pool) : pool_(pool) {}
+  SnapshotHandover(const PoolAccess& pool, SnapshotSurvey& survey) : pool_(pool), survey_(survey) {}
 
   // Any thread. Cheap.
   void notice(const PoolView& view);
@@ -65,17 +58,6 @@ class SnapshotHandover {
   bool add_copies(RunId run, SnapshotListing& listing, std::span<const ListedFile> files);
   // Whether the other labs have refused any file since the last call. For the same thread.
   bool take_refusals() { return std::exchange(has_refused_files_, false); }
-  // Those of these servers that have not been silent for long. For the same thread.
-  std::set<ServerId> expected_back(std::set<ServerId> silent) const;
-  // Commits it, unless the configuration has it already. For the same thread.
-  void note_census(const SnapshotCensus& census);
-  // The servers that have not answered a whole look. For the same thread.
-  void note_silent(const std::set<ServerId>& silent);
-  // Ends what departures have left unsettled, as far as a look that began with this view allows. `lacking` has the runs
-  // of which it missed a snapshot, and `left_unmended` those of them that the leader is about to stop mending. For the
-  // same thread.
-  void settle(const PoolView& view, const std::set<ServerId>& silent, const std::set<RunId>& lacking,
-              const std::set<RunId>& left_unmended);
 
  private:
   struct Progress {
@@ -93,18 +75,14 @@ class SnapshotHandover {
   void copy_batch(Progress& progress);
   // Returns the heirs that have failed, and whose fault that was.
   std::map<ServerId, Fault> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
-  void note_taken_away(const std::map<RunId, std::set<Step>>& steps);
   void note_heirs(const Heirs& heirs);
-  // Returns whether the note had all of these IDs already.
-  bool add_to_note(const char* key, const std::set<uint64_t>& ids);
-  void commit_note(const char* key, const std::string& value);
   void finish(Progress& progress, Handover verdict);
 
   const PoolAccess pool_;
+  SnapshotSurvey& survey_;
   std::mutex mutex_;
   Givers givers_;
   std::map<ServerId, Instant> resting_until_;  // Of the heirs that have lately taken no second copies.
-  std::map<ServerId, Instant> silent_since_;
   bool has_refused_files_ = false;
 };
 

@@ -13,6 +13,7 @@
 #include "query/answers/snapshot_listing.h"
 #include "query/answers/snapshot_notes.h"
 #include "query/engine/step_map.h"
+#include "query/shortage.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -22,7 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kWritingTime = kLongestStoring;
 constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
-// The leader looks for lost files this often, and whenever a member has gone. It rests longer after a slow look.
+// The leader looks for lost files this often, and whenever the servers have changed. It rests longer after a slow look.
 constexpr Duration kLookEvery = 10s;
 constexpr int kTimeOverLooking = 20;
 constexpr Duration kLongestRest = 60s;
@@ -77,6 +78,12 @@ bool is_own_duty(const PoolView& view) {
          (std::ranges::any_of(view.config->runs(), has_one_due) || run_with_false_note(view) != nullptr);
 }
 
+size_t count_files(const SnapshotListing& listing) {
+  size_t count = 0;
+  for (const auto& [step, files] : listing.files) count += files.size();
+  return count;
+}
+
 bool leads(const PoolView& view) { return view.leader != 0 && view.leader == view.self; }
 
 std::set<ServerId> possible_writers(const PoolView& view) {
@@ -116,14 +123,13 @@ void SnapshotLeader::lead() {
       if (!leads(*pool_.watch.view())) {
         mending_.clear();
         last_seen_.clear();
+        next_look_ = {};
         pool_.watch.wait(1h, leads);
         continue;
       }
       const ViewPtr view = pool_.watch.wait(kMendingPoll, is_own_duty);
       if (!leads(*view)) continue;
-      const bool has_member_gone = !std::ranges::includes(members_of(*view), members_at_last_look_);
-      if (is_asked_to_look_.exchange(false) || has_member_gone || pool_.watch.now() >= next_look_)
-        look_for_losses(*view);
+      if (is_time_to_look(*view)) look_for_losses(*view);
       handover_.advance();
       for (auto& [id, mending] : mending_) {
         if (const pb::Run* run = find_run(*view->config, id)) mend_next(*view, *run, mending);
@@ -165,7 +171,6 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   const Step due = next_due(*view.config, run);
   last_served_ = run.id();
   Writing& writing = writing_[run.id()];
-  SnapshotCensus census = SnapshotCensus::noted_in(*pool_.watch.view()->config);
   const bool reads_frame =
       is_only_in_a_stretch(view.for_run(run.id()), due) && std::exchange(writing.last_frame, due) != due;
   try {
@@ -175,14 +180,16 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     // Another member may have had some files replaced, and a writer may die before its file has been copied.
     const PoolView now = pool_.watch.view()->for_run(run.id());
     SnapshotListing written = ask_for_files(pool_.engine, now, Audience::working, due);
-    const auto is_whole = [&] { return now.run().id() == 0 || !whole_files(now, due, written.files[due]).empty(); };
-    if (is_whole() && handover_.add_copies(run.id(), written, files_in_one_lab(written.files[due], *now.config)))
-      written = copy_step(run.id(), due);
-    if (is_whole()) {
+    const SnapshotVerdict first = judge_new_snapshot(now, written, due);
+    // An interrupted writing may have left files, and `run` may end as soon as this one is confirmed.
+    if (first.has_leftovers) written = ask_for_files(pool_.engine, now, Audience::working, due, ListingPurpose::tidy);
+    if (handover_.add_copies(run.id(), written, first.files_to_copy)) written = copy_step(run.id(), due);
+    if (judge_new_snapshot(now, written, due).fate == SnapshotFate::whole) {
+      // From when it is confirmed, its run may be deleted, and then only the catalogue would miss it.
+      survey_.add_whole(now, due, written);
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
-      ++census.snapshots[run.id()];
-      census.add_files(run.id(), written);
-      if (!census.is_complete && needs_no_listing_to_count(now)) next_look_ = {};
+    } else if (now.run().id() == 0) {
+      return;
     } else if (!written.silent.empty()) {
       throw Error("a writer of step {} has fallen silent before its file was copied", due.value);
     } else if (++writing.failures_in_a_row < kRounds) {
@@ -208,7 +215,6 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   }
   writing.failures_in_a_row = 0;
   move_note(view, run, due + 1);
-  handover_.note_census(census);
 }
 
 // A snapshot is pending until this has been tried. What fails here is left to the next look. Returns the last listing.
@@ -217,79 +223,63 @@ SnapshotListing SnapshotLeader::copy_step(RunId run, Step step) {
   for (int round = 0; round < kRounds; ++round) {
     const PoolView view = pool_.watch.view()->for_run(run);
     listing = ask_for_files(pool_.engine, view, Audience::working, step);
-    if (!handover_.add_copies(run, listing, files_in_one_lab(listing.files[step], *view.config))) return listing;
+    if (!handover_.add_copies(run, listing, judge_new_snapshot(view, listing, step).files_to_copy)) return listing;
   }
   next_look_ = {};
   return listing;
 }
 
-// Has the selected run's files tidied, and notes its lost snapshots. Returns the files that may have lost a copy.
-std::vector<ListedFile> SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& listing) {
-  const pb::Run& run = view.run();
-  const bool is_listed = run.id() != 0;
-  std::set<Step> lost;
-  std::vector<ListedFile> to_copy;
-  for (const auto& [step, files] : listing.files) {
-    const std::map<std::string, ListedFile> whole = whole_files(view, step, files);
-    if (is_listed && was_scheduled(view, run, step)) {
-      if (whole.empty() && has_lost_a_file(files, listing.excused)) lost.insert(step);
-      if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
-        ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::tidy, listing.silent);
-      }
-    } else if (is_listed && !run.hidden()) {
-      continue;  // It may yet be written anew. Those of a deleted run can only be copied.
-    }
-    if (!whole.empty()) std::ranges::move(files_in_one_lab(files, *view.config), std::back_inserter(to_copy));
-  }
-  // A small snapshot may have had all of its files on the servers that have gone.
-  if (is_listed && listing.silent.empty() && !is_note_false(view, run)) {
-    for (const Step step : written_steps(view, run)) {
-      if (!listing.files.contains(step) && is_lost(view, listing, step)) lost.insert(step);
-    }
-  }
-  if (is_listed && lost.empty() && listing.silent.empty()) mending_[run.id()] = {};
-  if (is_listed) mending_[run.id()].steps = std::move(lost);
-  last_seen_[view.selected].keep_only_lost(listing, handover_.expected_back(listing.silent), to_copy);
-  return to_copy;
+bool SnapshotLeader::is_time_to_look(const PoolView& view) {
+  const Instant now = pool_.watch.now();
+  return is_asked_to_look_.exchange(false) || now >= next_look_ ||
+         (now >= earliest_look_ && are_snapshots_unchecked(view));
 }
 
 void SnapshotLeader::look_for_losses(const PoolView& view) {
   const Instant began = pool_.watch.now();
   next_look_ = began + kLookEvery;
-  members_at_last_look_ = members_of(view);
-  bool has_more_to_copy = false;
-  std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
   std::erase_if(writing_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
-  std::set<RunId> lacking;
   std::vector<std::tuple<RunId, SnapshotListing, std::vector<ListedFile>>> short_of_copies;
-  SnapshotLook look(SnapshotCensus::noted_in(*view.config));
-  const std::set<ServerId> silent =
-      list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
-        std::vector<ListedFile> files = look_at_run(of_run, listing);
-        if (!files.empty()) short_of_copies.emplace_back(of_run.selected, listing, std::move(files));
-        look.add(of_run, listing);
-        if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) lacking.insert(of_run.selected);
-      });
-  handover_.note_silent(silent);
-  const std::set<ServerId> expected = handover_.expected_back(silent);
-  const bool are_copies_away = look.are_other_copies_on(expected);
+  const auto visit = [&](const PoolView& of_run, const SnapshotListing& listing, SnapshotSurvey::Verdicts& verdicts) {
+    std::vector<ListedFile> files;
+    for (auto& [step, verdict] : verdicts) std::ranges::move(verdict.files_to_copy, std::back_inserter(files));
+    last_seen_[of_run.selected].keep_only_lost(listing, survey_.awaited(listing.silent), files);
+    if (!files.empty()) short_of_copies.emplace_back(of_run.selected, listing, std::move(files));
+  };
+  SnapshotSurvey::Findings all = survey_.take(view, visit);
+  earliest_look_ = pool_.watch.now() + (pool_.watch.now() - began);
+  plan_mending(all.found);
+  // The copying can take minutes, and the status must tell the truth meanwhile.
+  bool is_unfinished = !survey_.commit(all.noted, all.found);
+
   for (auto& [run, listing, files] : short_of_copies) {
-    if (are_copies_away) last_seen_[run].excuse_lone_copies(listing, expected, files);
-    has_more_to_copy |= handover_.add_copies(run, listing, files);
+    if (all.are_copies_away) last_seen_[run].excuse_lone_copies(listing, all.awaited, files);
+    const size_t before = count_files(listing);
+    is_unfinished |= handover_.add_copies(run, listing, files);
+    is_unfinished |= count_files(listing) > before;  // Only a listing ends the count.
   }
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
-  if (has_more_to_copy) next_look_ = ended + kAfterFailure;
-  std::set<RunId> left_unmended = lacking;
-  std::erase_if(left_unmended,
-                [&](RunId run) { return !is_mending_snapshots(*view.config, run) || mending_[run].is_under_way(); });
-  handover_.settle(view, silent, lacking, left_unmended);
-  report_losses(view);
-  report_final_losses(view, look);
+  if (is_unfinished) next_look_ = ended + kAfterFailure;
   const bool are_copies_refused = handover_.take_refusals();
-  if (!has_more_to_copy && are_copies_refused != has_refused_copies(*view.config))
+  if (!is_unfinished && are_copies_refused != has_refused_copies(*view.config))
     write_note(kRefusedCopiesNote, are_copies_refused ? "1" : "");
-  handover_.note_census(look.census(view, silent));
+}
+
+// Takes the steps that are to be written again, and gives the catalogue the obstacles that this leader has met.
+void SnapshotLeader::plan_mending(SnapshotCatalogue& found) {
+  std::map<RunId, Mending> before = std::exchange(mending_, {});
+  found.obstacles.clear();
+  for (const auto& [run, records] : found.runs) {
+    std::set<Step> steps;
+    for (const auto& [step, record] : records) {
+      if (record.fate == SnapshotFate::to_be_written) steps.insert(step);
+    }
+    if (steps.empty()) continue;
+    Mending& mending = mending_[run] = std::move(before[run]);
+    mending.steps = std::move(steps);
+    if (!mending.obstacle.empty()) found.obstacles[run] = mending.obstacle;
+  }
 }
 
 // The whole snapshot is written again, since a replay divides the particles in another way.
@@ -318,39 +308,6 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
   mending.turn = step + 1;
   mending.steps.erase(step);  // The next look finds it again, if it is still not whole.
   if (mending.steps.empty()) next_look_ = std::min(next_look_, pool_.watch.now() + kAfterFailure);
-}
-
-void SnapshotLeader::report_losses(const PoolView& view) {
-  std::map<RunId, std::string> alerts;
-  std::string being_mended;
-  for (const auto& [id, mending] : mending_) {
-    const pb::Run& run = *find_run(*view.config, id);
-    if (mending.steps.empty()) continue;
-    if (mending.is_under_way()) being_mended += run_id_text(id) + "\n";
-    alerts[id] =
-        fmt::format("The snapshot of step {} of run {} has lost a file{}. {}", mending.steps.begin()->value, run.name(),
-                    mending.steps.size() > 1 ? fmt::format(", like {} more", mending.steps.size() - 1) : "",
-                    mending.obstacle.empty() ? "It is being written again."
-                                             : "The last try to write one again failed: " + mending.obstacle);
-  }
-  const auto noted = view.config->notes().find(kMendedSnapshotsNote);
-  if (being_mended != (noted == view.config->notes().end() ? "" : noted->second))
-    write_note(kMendedSnapshotsNote, being_mended);
-  if (alerts != alerts_by_run(*view.config, kLostSnapshotsNote)) write_note(kLostSnapshotsNote, note_of_alerts(alerts));
-}
-
-// This must come before the look's census is noted, which forgets the loss.
-void SnapshotLeader::report_final_losses(const PoolView& view, const SnapshotLook& look) {
-  const std::string noted = final_loss_alert(*view.config);
-  std::string alert = look.has_remains() ? noted : "";
-  if (const std::optional<std::pair<RunId, Step>> lost = look.new_final_loss()) {
-    alert = fmt::format(
-        "A snapshot of a deleted run has lost a file, and cannot be written again. That of step {} in run-{} is not "
-        "whole. "
-        "Put the file back, or remove the other files of each such snapshot with their receipts.",
-        lost->second.value, run_id_text(lost->first));
-  }
-  if (alert != noted) write_note(kFinalLossNote, alert);
 }
 
 void SnapshotLeader::write_note(const char* key, const std::string& value) {
@@ -395,7 +352,13 @@ std::optional<std::string> SnapshotLeader::ask_to_replay(const pb::Run& run, Ste
   if (const pb::Run* replay = find_replay(*view->config, run.id(), due); replay && !replay->failure().empty()) {
     return "it is no longer kept, and its replay failed: " + replay->failure();
   }
-  const std::optional<Digest> recorded = pool_.digests.find(run.id(), due, 1).front();
+  std::optional<Digest> recorded;
+  try {
+    recorded = pool_.digests.find_for_sure(run.id(), due);
+  } catch (const HttpError& error) {
+    spdlog::info("the snapshot of step {} of run {} waits: {}", due.value, run.name(), error.what());
+    return {};
+  }
   if (!recorded) return "it is no longer kept, and no server has its digest";
   pb::Command command;
   command.set_run(run.id());

@@ -12,8 +12,9 @@ namespace driftwell {
 
 class SnapshotLeader {
  public:
-  SnapshotLeader(const PoolAccess& pool, const SnapshotFolder& own_files, SnapshotHandover& handover)
-      : pool_(pool), own_files_(own_files), handover_(handover) {}
+  SnapshotLeader(const PoolAccess& pool, const SnapshotFolder& own_files, SnapshotSurvey& survey,
+                 SnapshotHandover& handover)
+      : pool_(pool), own_files_(own_files), survey_(survey), handover_(handover) {}
 
   // Works whenever this server leads, until the watch stops. Only one thread may call it.
   void lead();
@@ -28,8 +29,6 @@ class SnapshotLeader {
     Instant next_try{};
     int failures_in_a_row = 0;
     Step turn;  // Those before it have been tried, so one that cannot be written holds up no other.
-
-    bool is_under_way() const { return !steps.empty() && obstacle.empty(); }
   };
   // How the writing of one run's due snapshots has lately gone.
   struct Writing {
@@ -51,14 +50,14 @@ class SnapshotLeader {
   void write_step(const StepKey& step, StepReader::Purpose purpose, bool is_mending, int& failures_in_a_row);
   SnapshotListing copy_step(RunId run, Step step);
   void look_for_losses(const PoolView& view);
-  std::vector<ListedFile> look_at_run(const PoolView& view, const SnapshotListing& listing);
+  bool is_time_to_look(const PoolView& view);
+  void plan_mending(SnapshotCatalogue& found);
   void mend_next(const PoolView& view, const pb::Run& run, Mending& mending);
-  void report_losses(const PoolView& view);
-  void report_final_losses(const PoolView& view, const SnapshotLook& look);
   void write_note(const char* key, const std::string& value);
 
   const PoolAccess pool_;
   const SnapshotFolder& own_files_;
+  SnapshotSurvey& survey_;
   SnapshotHandover& handover_;
   std::map<RunId, Writing> writing_;
   RunId last_served_ = 0;
@@ -66,8 +65,8 @@ class SnapshotLeader {
   std::map<RunId, Mending> mending_;
   std::map<RunId, LastSeenCopies> last_seen_;
   Instant next_look_{};
+  Instant earliest_look_{};  // For a change of the servers, of which there may be many.
   std::atomic<bool> is_asked_to_look_ = false;
-  std::set<ServerId> members_at_last_look_;
 };
 
 }  // namespace driftwell

@@ -26,6 +26,8 @@ pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net:
   return parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
 }
 
+}  // namespace
+
 std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, std::set<ServerId>& silent) {
   pb::SnapshotTask task;
   task.set_lists_runs(true);
@@ -33,8 +35,6 @@ std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, st
       ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, silent);
   return {listed.runs().begin(), listed.runs().end()};
 }
-
-}  // namespace
 
 SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience,
                               std::optional<Step> only_step, ListingPurpose purpose, const std::set<ServerId>& silent) {
@@ -46,14 +46,13 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   if (!only_step) listing.taken_away = noted_as_taken_away(view);
   pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, audience), purpose, listing.silent);
   const std::set<ServerId> members = members_of(view);
-  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members);
+  listing.awaited = listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members);
   // Of two copies of a file, clients are sent to the later one.
   const std::set<ServerId> departing = departing_members(*view.config);
   std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
                         [&](const ListedFile& file) { return departing.contains(file.server()); });
   for (ListedFile& file : *listed.mutable_files()) {
     if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
-      listing.taken_away.insert(step_of_snapshot(gone));
       listing.left_receipts[step_of_snapshot(gone)].emplace_back(file).set_name(gone);
     }
     if (!is_snapshot_name(file.name()) || !members.contains(file.server())) continue;
@@ -64,44 +63,10 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   return listing;
 }
 
-std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
-                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
-  std::set<ServerId> silent;
-  std::vector<RunId> runs;
-  for (const pb::Run& run : view.config->runs()) {
-    if (has_snapshots(run) && !run.has_replay()) runs.push_back(run.id());
-  }
-  for (const RunId run : runs_with_folders(engine, view, silent)) {
-    const pb::Run* known = find_run(*view.config, run);
-    if (run != 0 && (!known || !has_snapshots(*known))) runs.push_back(run);
-  }
-  for (const RunId run : runs) {
-    const PoolView of_run = view.for_run(run);
-    SnapshotListing listing =
-        ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, silent);
-    std::erase_if(listing.files, [&](const auto& entry) {
-      return of_run.run().id() != 0 && writer_of(of_run, entry.first).id() != run;
-    });
-    silent = listing.silent;
-    take(of_run, listing);
-  }
-  return silent;
-}
-
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {
   if (view.run().id() == 0) return whole_snapshot(files, nullptr);
   const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
-}
-
-bool is_lost(const PoolView& view, const SnapshotListing& listing, Step step) {
-  const auto files = listing.files.find(step);
-  return files == listing.files.end() ? !listing.taken_away.contains(step)
-                                      : whole_files(view, step, files->second).empty();
-}
-
-bool lacks_a_snapshot(const PoolView& view, const SnapshotListing& listing) {
-  return std::ranges::any_of(written_steps(view, view.run()), [&](Step step) { return is_lost(view, listing, step); });
 }
 
 std::set<ServerId> members_of(const PoolView& view) {

@@ -19,18 +19,11 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
                               std::optional<Step> only_step, ListingPurpose purpose = ListingPurpose::answer,
                               const std::set<ServerId>& silent = {});
 
-// Calls `take` for each run that has had a schedule, and for each deleted one of which a member has a folder. The view
-// selects that run, and the listing has only the files that it has written itself. A silent server is waited for only
-// once. Returns the silent ones.
-std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
-                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take);
+// The runs of which a member has a folder. Adds the members that do not answer to `silent`.
+std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, std::set<ServerId>& silent);
 
 // `whole_snapshot` for that step of the selected run.
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files);
-// For a step that should have a snapshot: whether that is neither whole in the listing, nor has been taken away.
-bool is_lost(const PoolView& view, const SnapshotListing& listing, Step step);
-// Whether that holds for a snapshot that the selected run has written.
-bool lacks_a_snapshot(const PoolView& view, const SnapshotListing& listing);
 // The members that may have files.
 std::set<ServerId> members_of(const PoolView& view);
 

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "cluster/catalog/snapshot_catalogue.h"
+
 namespace driftwell {
 namespace {
 
@@ -59,6 +61,48 @@ std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
   return steps;
 }
 
+std::string like_more(uint64_t count) { return count > 1 ? fmt::format(", like {} more", count - 1) : ""; }
+
+// One for each run whose snapshots are written again, and one for all runs of each other kind.
+void add_alerts_of_losses(const pb::ClusterConfig& config, std::vector<std::string>& alerts) {
+  const SnapshotSummary summary = SnapshotSummary::noted_in(config);
+  std::map<SnapshotFate, std::pair<std::string, uint64_t>> others;  // The first of each fate, and how many have it.
+  for (const auto& [id, by_fate] : summary.unreadable) {
+    const pb::Run* run = find_run(config, id);
+    for (const auto& [fate, some] : by_fate) {
+      if (fate != SnapshotFate::to_be_written) {
+        const std::string first = fmt::format("step {} in run-{}", some.first.value, run_id_text(id));
+        others.try_emplace(fate, first, 0).first->second.second += some.count;
+      } else if (run != nullptr) {
+        alerts.push_back(fmt::format("The snapshot of step {} of run {} has lost a file{}. {}", some.first.value,
+                                     run->name(), like_more(some.count),
+                                     summary.obstacles.contains(id)
+                                         ? "The last try to write one again failed: " + summary.obstacles.at(id)
+                                         : "It is being written again."));
+      }
+    }
+  }
+  for (const auto& [fate, some] : others) {
+    const auto& [first, count] = some;
+    if (fate == SnapshotFate::away) {
+      alerts.push_back(
+          fmt::format("The snapshot of {} is not whole{}: absent servers may have the rest. Bring them back, and "
+                      "keep their disks until then.",
+                      first, like_more(count)));
+    } else if (fate == SnapshotFate::lost) {
+      alerts.push_back(fmt::format(
+          "A snapshot of a deleted or replaced run has lost a file, and cannot be written again. That of {} is not "
+          "whole{}. Put the file back, or remove the other files of each such snapshot with their receipts.",
+          first, like_more(count)));
+    } else {
+      alerts.push_back(fmt::format(
+          "A snapshot of a deleted or replaced run has lost all of its files, and cannot be written again. That of {} "
+          "is gone{}. Put the files back with their receipts, or end this alert with `driftwell pardon --all`.",
+          first, like_more(count)));
+    }
+  }
+}
+
 }  // namespace
 
 bool has_refused_copies(const pb::ClusterConfig& config) {
@@ -66,22 +110,35 @@ bool has_refused_copies(const pb::ClusterConfig& config) {
   return note != config.notes().end() && !note->second.empty();
 }
 
-std::string final_loss_alert(const pb::ClusterConfig& config) {
-  const auto note = config.notes().find(kFinalLossNote);
-  return note == config.notes().end() ? "" : note->second;
+bool has_note(const pb::ClusterConfig& config, const char* key) { return config.notes().contains(key); }
+
+// Its note has a mark and whether it is complete, two lists of servers' marks, and the count of each run.
+std::optional<uint64_t> counted_before_the_catalogue(const pb::ClusterConfig& config) {
+  if (!has_note(config, kSnapshotCensusNote)) return std::nullopt;
+  std::istringstream words(config.notes().at(kSnapshotCensusNote));
+  uint64_t ignored = 0, sum = 0;
+  bool is_complete = false;
+  words >> ignored >> is_complete;
+  for (int list = 0; list < 2; ++list) {
+    uint64_t left = 0;
+    for (words >> left; left > 0 && words >> ignored >> ignored;) --left;
+  }
+  for (uint64_t run = 0, count = 0; words >> run >> count;) sum += find_run(config, run) != nullptr ? 0 : count;
+  return is_complete ? std::optional(sum) : std::nullopt;
 }
 
 bool snapshots_pending(const PoolView& view) {
+  const SnapshotSummary summary = SnapshotSummary::noted_in(*view.config);
   return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
     const bool is_shared = run == &view.run() || &writer_of(view, next_due(*view.config, *run)) == run;
-    return (is_shared && is_pending(view, *run)) || is_mending_snapshots(*view.config, run->id());
+    return (is_shared && is_pending(view, *run)) || summary.is_mending(run->id());
   });
 }
 
 bool any_snapshots_pending(const PoolView& view) {
-  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) {
-    return is_pending(view, run) || is_mending_snapshots(*view.config, run.id());
-  });
+  const SnapshotSummary summary = SnapshotSummary::noted_in(*view.config);
+  return std::ranges::any_of(view.config->runs(),
+                             [&](const pb::Run& run) { return is_pending(view, run) || summary.is_mending(run.id()); });
 }
 
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
@@ -96,8 +153,7 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config, RunId 
     const pb::Run* run = find_run(config, id);
     if (!run || run->submitter().empty() || id == selected) alerts.push_back(std::move(alert));
   }
-  for (auto& [run, alert] : alerts_by_run(config, kLostSnapshotsNote)) alerts.push_back(std::move(alert));
-  if (std::string alert = final_loss_alert(config); !alert.empty()) alerts.push_back(std::move(alert));
+  add_alerts_of_losses(config, alerts);
   if (has_refused_copies(config)) {
     alerts.emplace_back(
         "Some files of snapshots have no copy in another lab, probably for lack of room. Add a server, or take "
@@ -158,21 +214,6 @@ std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Ru
   return note_of_stretches(stretches);
 }
 
-std::string note_of_taken_steps(const PoolView& view, const std::map<RunId, std::set<Step>>& steps) {
-  std::vector<Stretch> stretches;
-  for (const pb::Run& run : view.config->runs()) {
-    if (!steps.contains(run.id())) continue;
-    const std::set<Step>& taken = steps.at(run.id());
-    bool follows_one = false;
-    for (const Step step : steps_dealt_with(view, run)) {
-      if (taken.contains(step) && !follows_one) stretches.push_back({run.id(), step, step});
-      follows_one = taken.contains(step);
-      if (follows_one) stretches.back().last = step;
-    }
-  }
-  return note_of_stretches(stretches);
-}
-
 std::set<Step> noted_as_taken_away(const PoolView& view) {
   const std::vector<Stretch> stretches = stretches_in(*view.config, kTakenStepsNote);
   if (stretches.empty()) return {};
@@ -212,9 +253,12 @@ bool is_pending(const PoolView& view, const pb::Run& run) {
 }
 
 bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {
+  return is_scheduled_before(run, step, std::min(next_due(*view.config, run), end_of_snapshots(view, run)));
+}
+
+bool is_scheduled_before(const pb::Run& run, Step step, Step end) {
   const bool is_of_this_period = snapshot_period(run) > 0 && step.value % snapshot_period(run) == 0;
-  return step.value >= run.first_step() && (is_of_this_period || step.value < start_of_period(run)) &&
-         step < std::min(next_due(*view.config, run), end_of_snapshots(view, run));
+  return step.value >= run.first_step() && (is_of_this_period || step.value < start_of_period(run)) && step < end;
 }
 
 std::vector<Step> written_steps(const PoolView& view, const pb::Run& run) {

@@ -2,6 +2,7 @@
 // were skipped or are lost. All of these functions are pure.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include "cluster/catalog/snapshot_schedule.h"
@@ -11,26 +12,29 @@ namespace driftwell {
 
 // The note of the cluster configuration that has a line "RUN ALERT" for each run of which a snapshot was skipped.
 constexpr const char* kSkippedSnapshotsNote = "snapshot_skipped";
-// Has a line "RUN ALERT" for each run of which a snapshot has lost a file.
-constexpr const char* kLostSnapshotsNote = "snapshot_lost";
 // Has a line "RUN FIRST LAST" for each stretch of steps whose snapshots were all skipped.
 constexpr const char* kSkippedStepsNote = "snapshot_skipped_steps";
-// The same for snapshots that had been taken away when a server departed, and whose receipts may have gone with it.
-constexpr const char* kTakenStepsNote = "snapshot_taken_steps";
 // Is not empty while some files lie in one lab, because the others have refused their copies.
 constexpr const char* kRefusedCopiesNote = "snapshot_copies_refused";
 bool has_refused_copies(const pb::ClusterConfig& config);
-// Has the alert about a deleted run's snapshot that has lost a file, or is empty.
-constexpr const char* kFinalLossNote = "snapshot_final_loss";
-std::string final_loss_alert(const pb::ClusterConfig& config);
+bool has_note(const pb::ClusterConfig& config, const char* key);
+
+// Versions up to 0.8 kept these in place of the catalogue. They are erased once that is complete.
+constexpr const char* kTakenStepsNote = "snapshot_taken_steps";
+constexpr const char* kSnapshotCensusNote = "snapshot_census";
+inline constexpr std::array kNotesBeforeTheCatalogue{
+    kTakenStepsNote,       kSnapshotCensusNote,          "snapshot_lost",   "snapshot_final_loss",
+    "snapshot_owing_runs", "snapshot_unsettled_servers", "snapshot_mending"};
+// How many snapshots of deleted runs such a version had counted, if it had counted them all.
+std::optional<uint64_t> counted_before_the_catalogue(const pb::ClusterConfig& config);
 
 // Whether a committed step is due to be written, or written again: of the selected run or its ancestors, and of any
 // run.
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 
-// What the operator must know of each run that still exists, and of which a snapshot has been skipped or has lost a
-// file. What a submitter's run has skipped is mentioned only if that run is `selected`.
+// What the operator must know of snapshots that have been skipped, cannot be read, or lack copies. What a submitter's
+// run has skipped is mentioned only if that run is `selected`.
 std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config, RunId selected);
 // Only those about skipped snapshots.
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
@@ -46,9 +50,7 @@ std::string note_of_alerts(const std::map<RunId, std::string>& alerts);
 std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end);
 // The value of kSkippedStepsNote, with one more step.
 std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step);
-// The value of kTakenStepsNote, for these steps.
-std::string note_of_taken_steps(const PoolView& view, const std::map<RunId, std::set<Step>>& steps);
-// The selected run's steps in that note, with those that it shares with its ancestors.
+// The selected run's steps in kTakenStepsNote, with those that it shares with its ancestors.
 std::set<Step> noted_as_taken_away(const PoolView& view);
 
 // No honest note goes beyond this, since the snapshot of this step cannot have been written yet.
@@ -64,6 +66,8 @@ bool is_pending(const PoolView& view, const pb::Run& run);
 // Whether the run's schedule has dealt with a snapshot of that step, which is still of use. An earlier period may have
 // had any step.
 bool was_scheduled(const PoolView& view, const pb::Run& run, Step step);
+// The same, if `end` is the earlier of the step that is due next and `end_of_snapshots`.
+bool is_scheduled_before(const pb::Run& run, Step step, Step end);
 // The steps whose snapshots the run has written, under any of its periods.
 std::vector<Step> written_steps(const PoolView& view, const pb::Run& run);
 // The steps of the selected run whose snapshots have been dealt with, and are not among `whole`.

@@ -160,6 +160,12 @@ FilesByNumber copies_that_add_up(const std::vector<const ListedFile*>& copies, c
   return {};
 }
 
+size_t fewest_copies(const std::vector<const ListedFile*>& copies) {
+  std::map<uint32_t, size_t> counts;
+  for (const ListedFile* copy : copies) ++counts[account_of(*copy).number()];
+  return std::ranges::min_element(counts, {}, [](const auto& entry) { return entry.second; })->second;
+}
+
 // `files` has the files of one layout.
 bool may_be_completed_by(const std::set<ServerId>& silent, const std::vector<const ListedFile*>& files) {
   const uint32_t count = account_of(*files.front()).files();
@@ -194,6 +200,10 @@ bool is_snapshot_name(const std::string& name) {
 }
 
 Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)}; }
+
+uint32_t number_in_snapshot(const std::string& name) {
+  return std::strtoul(name.c_str() + name.find('.') + 1, nullptr, 10);
+}
 
 std::string name_on_receipt(const std::string& name) {
   if (!name.starts_with('.') || !name.ends_with(kReceiptSuffix) || name == kReceiptSuffix) return {};
@@ -276,6 +286,12 @@ void remove_with_receipt(const fs::path& file) {
   fs::remove(receipt_path(file));
 }
 
+void set_aside_with_receipt(const fs::path& file, uint64_t layout) {
+  const fs::path aside = file.parent_path() / fmt::format(".replaced-{:016x}", layout);
+  fs::create_directory(aside);
+  for (const fs::path& path : {file, receipt_path(file)}) fs::rename(path, aside / (path.filename().string() + ".old"));
+}
+
 std::optional<pb::SnapshotReceipt> read_receipt(const fs::path& file) {
   const fs::path path = receipt_path(file);
   std::ifstream stream(path, std::ios::binary);
@@ -306,11 +322,40 @@ std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> fil
     if (!file.is_damaged() && !is_unread(file))
       layouts[{!file.has_receipt(), account_of(file).layout()}].push_back(&file);
   }
+  size_t most_copies = 0;
   for (const auto& [layout, copies] : layouts) {
-    for (const auto& [number, file] : copies_that_add_up(copies, commit)) whole[file->name()] = *file;
-    if (!whole.empty()) break;
+    if (layout.first && !whole.empty()) break;
+    const FilesByNumber chosen = copies_that_add_up(copies, commit);
+    const size_t its_copies = chosen.empty() ? 0 : fewest_copies(copies);
+    if (its_copies <= most_copies) continue;
+    most_copies = its_copies;
+    whole.clear();
+    for (const auto& [number, file] : chosen) whole[file->name()] = *file;
   }
   return whole;
+}
+
+std::vector<ListedFile> copies_that_count(std::span<const ListedFile> files) {
+  std::vector<ListedFile> copies;
+  if (const std::map<std::string, ListedFile> whole = whole_snapshot(files, nullptr); !whole.empty()) {
+    std::ranges::copy_if(files, std::back_inserter(copies), [&](const ListedFile& file) {
+      return whole.contains(file.name()) && can_stand_in(file, whole.at(file.name()));
+    });
+    return copies;
+  }
+  std::map<uint64_t, std::set<std::string>> names;  // By the layouts.
+  for (const ListedFile& file : files) {
+    if (!file.is_damaged()) names[file.receipt().layout()].insert(file.name());
+  }
+  std::pair<int64_t, uint64_t> best{INT64_MAX, 0};
+  for (const ListedFile& file : files) {
+    const uint64_t layout = file.receipt().layout();
+    if (!file.is_damaged()) best = std::min(best, {account_of(file).files() - std::ssize(names[layout]), layout});
+  }
+  std::ranges::copy_if(files, std::back_inserter(copies), [&](const ListedFile& file) {
+    return !file.is_damaged() && file.receipt().layout() == best.second;
+  });
+  return copies;
 }
 
 bool can_stand_in(const ListedFile& copy, const ListedFile& file) {
@@ -326,7 +371,7 @@ bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>
   return !whole.contains(file.name()) || !can_stand_in(file, whole.at(file.name()));
 }
 
-bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent, uint64_t new_layout) {
+bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent) {
   // Files with no receipt cannot be told apart by their layouts until all are read, nor if one is damaged.
   std::map<uint64_t, std::vector<const ListedFile*>> layouts;
   std::set<std::string> without_receipt;
@@ -337,7 +382,7 @@ bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>
       without_receipt.insert(file.name());
       lacking = std::max<uint64_t>(lacking, file.contents().files());
       is_one_damaged |= file.is_damaged();
-    } else if (file.receipt().layout() != new_layout) {
+    } else {
       layouts[file.receipt().layout()].push_back(&file);
     }
   }

@@ -25,16 +25,18 @@ using ListedFile = pb::SnapshotFiles::File;
 // What the members have said of one run's snapshots.
 struct SnapshotListing {
   std::map<Step, std::vector<ListedFile>> files;
-  std::set<Step> taken_away;  // No file is left, but a finished file's receipt is or was, so no disk was lost.
-  // The receipts that such files have left, under the files' names. Also those of steps that still have other files.
+  std::set<Step> taken_away;  // By the note of an older version, since their receipts may have gone with a server.
+  // The receipts that finished files have left behind, under the files' names. So those were moved, and not lost.
   std::map<Step, std::vector<ListedFile>> left_receipts;
   std::set<ServerId> silent;
   std::set<ServerId> excused;  // The writers whose files may be on a silent server.
+  std::set<ServerId> awaited;  // The same, but for the servers that have been silent for long.
 };
 
 std::string snapshot_name(Step step, uint32_t number);
 bool is_snapshot_name(const std::string& name);
 Step step_of_snapshot(const std::string& name);
+uint32_t number_in_snapshot(const std::string& name);
 // The name of the file that a receipt of this name describes. It is empty for any other name.
 std::string name_on_receipt(const std::string& name);
 
@@ -57,14 +59,18 @@ bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt);
 // contents the checker has read.
 void restore_receipt(const std::filesystem::path& path, const ListedFile& file, const pb::SnapshotReceipt& receipt);
 void remove_with_receipt(const std::filesystem::path& file);
+// Moves both into a hidden folder beside them.
+void set_aside_with_receipt(const std::filesystem::path& file, uint64_t layout);
 // Nothing if the file has no receipt. A damaged one, or that of another file, reads as empty.
 std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& file);
 
 // Of the files that servers have listed for one step, those that make a whole snapshot, by name. Empty if none do.
 // `commit` is null if the step's commit has been thinned out, and then the writers' copy of it counts. The first
 // version wrote no receipts. What such files hold must add up too, but those that are not read yet are given the
-// benefit of the doubt.
+// benefit of the doubt. Of two whole writings, the one with more copies counts.
 std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> files, const pb::Tally* commit);
+// The sound copies of those files, or else of the writing that lacks the fewest.
+std::vector<ListedFile> copies_that_count(std::span<const ListedFile> files);
 
 // Whether `copy` could stand in for `file` in a whole snapshot.
 bool can_stand_in(const ListedFile& copy, const ListedFile& file);
@@ -72,9 +78,8 @@ bool can_stand_in(const ListedFile& copy, const ListedFile& file);
 bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole);
 
 // For files that make no whole snapshot: whether the servers that did not answer cannot account for those that are
-// lacking. Each has at most one, and only one that it was asked to write. The layout that is being written, if any, is
-// left out. It is false for a step with no file at all, which may have been skipped or taken away by its owners.
-bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent, uint64_t new_layout = 0);
+// lacking. Each has at most one, and only one that it was asked to write. It is false for a step with no file at all.
+bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent);
 
 // Compares files with their receipts, and remembers the results. Any thread.
 class SnapshotChecker {

@@ -45,6 +45,11 @@ HttpResponse stream_marked_copy(uint64_t bytes, const std::function<void(const B
   }
 }
 
+// For a file whose receipt does not say.
+bool may_have_a_mark(const fs::path& path) try { return has_mark(path); } catch (const Error&) {
+  return true;
+}
+
 // Each member writes at most one file of a snapshot.
 uint64_t bytes_to_list(const PoolView& view) {
   constexpr uint64_t kBytesPerFile = 2000;  // Two copies with their receipts, and its entry in the answer.
@@ -67,8 +72,9 @@ Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, const fs::pa
     : pool_(pool),
       has_folder_(!folder.empty()),
       own_files_(pool, tree, folder, scratch_folder, quota),
-      handover_(pool),
-      leader_(pool, own_files_, handover_) {}
+      survey_(pool),
+      handover_(pool, survey_),
+      leader_(pool, own_files_, survey_, handover_) {}
 
 void Snapshots::start() {
   if (!has_folder_) return;
@@ -118,20 +124,17 @@ void Snapshots::take_listings_in_turn() {
 }
 
 ListedSnapshots Snapshots::judge_for_deletion(const PoolView& view) {
-  const SnapshotListing listing = list_for_client(view);
-  ListedSnapshots verdict = ListedSnapshots::whole;
-  for (const pb::Run* writer : writers_that_go_with(*view.config, view.run())) {
-    for (const Step step : written_steps(view, *writer)) {
-      if (&writer_of(view, step) != writer || !is_lost(view, listing, step)) continue;
-      const auto files = listing.files.find(step);
-      const bool is_certain =
-          files == listing.files.end() ? listing.silent.empty() : has_lost_a_file(files->second, listing.excused);
-      if (!is_certain) return ListedSnapshots::away;
-      verdict = ListedSnapshots::lost;
-    }
+  const std::vector<const pb::Run*> writers = writers_that_go_with(*view.config, view.run());
+  ListedSnapshots listed = ListedSnapshots::whole;
+  for (const auto& [step, verdict] : judge_lineage(view, list_for_client(view))) {
+    if (std::ranges::count(writers, &writer_of(view, step)) == 0) continue;
+    if (verdict.fate == SnapshotFate::away) return ListedSnapshots::away;
+    if (verdict.fate == SnapshotFate::to_be_written) listed = ListedSnapshots::lost;
   }
-  if (verdict == ListedSnapshots::lost) leader_.look_soon();
-  return verdict;
+  // The deletion also waits for the catalogue to agree.
+  if (listed == ListedSnapshots::lost || !SnapshotSummary::noted_in(*view.config).unreadable.empty())
+    leader_.look_soon();
+  return listed;
 }
 
 // The servers that are left out of the work are probably down, so they are waited for only if something is lacking.
@@ -184,7 +187,9 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
   std::vector<uint64_t> missing = has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>();
   const Json last_missing = missing.empty() ? Json() : Json(std::ranges::max(missing));
   std::vector<uint64_t> lost = missing;
-  std::erase_if(lost, [&](uint64_t step) { return !is_lost(view, listing, {step}); });
+  const auto verdicts = lost.empty() ? std::map<Step, SnapshotVerdict>() : judge_lineage(view, listing);
+  std::erase_if(lost,
+                [&](uint64_t step) { return verdicts.contains({step}) && !is_unreadable(verdicts.at({step}).fate); });
   lost.resize(std::min(lost.size(), kMaxMissingListed));
   missing.resize(std::min(missing.size(), kMaxMissingListed));
   return json_response({{"pending", has_run && snapshots_pending(view)},
@@ -202,7 +207,8 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, cons
   if (!is_snapshot_name(name) || view.run().id() == 0) throw HttpError(404, kNoSuchFile);
   const Step step = step_of_snapshot(name);
   const fs::path path = own_files_.folder_of(writer_of(view, step).id()) / name;
-  const Source source = fs::is_regular_file(path) ? own_file(view, request, path) : other_servers_file(view, request);
+  const std::optional<Source> own = own_file(view, request, path);
+  const Source source = own ? *own : other_servers_file(view, request);
   const pb::Standing standing = standing_of(*view.config, view.run(), step);
   require_exportable(standing, Parameters(request).choice("allow_wrong", {"false", "true"}) == "true");
   if (is_sound(standing) && !source.is_marked)
@@ -215,11 +221,20 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, cons
 Snapshots::Source Snapshots::other_servers_file(const PoolView& view, const HttpRequest& request) {
   const std::string& name = request.captures.at("name");
   const Step step = step_of_snapshot(name);
-  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::working, step);
-  if (whole_files(view, step, listing.files[step]).empty()) {
-    listing = ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::look);
+  SnapshotListing listing;
+  std::map<std::string, ListedFile> whole;
+  bool has_own_copy = false;
+  for (const auto& [audience, purpose] :
+       {std::pair(Audience::working, ListingPurpose::answer), {Audience::everyone, ListingPurpose::look}}) {
+    listing = ask_for_files(pool_.engine, view, audience, step, purpose);
+    // A failing disk may still list the file.
+    has_own_copy |= std::erase_if(listing.files[step], [&](const ListedFile& file) {
+                      return file.server() == view.self && file.name() == name;
+                    }) > 0;
+    whole = whole_files(view, step, listing.files[step]);
+    if (!whole.empty()) break;
   }
-  const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  if (whole.empty() && has_own_copy) throw HttpError(503, "this server cannot read its copy of this file just now");
   if (whole.empty() && !listing.silent.empty() && was_scheduled(view, writer_of(view, step), step)) {
     throw HttpError(503, "servers that may have files of this snapshot do not answer");
   }
@@ -231,13 +246,21 @@ Snapshots::Source Snapshots::other_servers_file(const PoolView& view, const Http
           [this, run = writer_of(view, step).id(), file](const BodySink& sink) {
             fetch_snapshot_file(pool_.engine, run, file, sink);
           },
-          file.receipt().is_marked()};
+          !file.receipt().has_is_marked() || file.receipt().is_marked()};
 }
 
-Snapshots::Source Snapshots::own_file(const PoolView& view, const HttpRequest& request, const fs::path& path) {
+// Nothing if this server has no copy that it can open.
+std::optional<Snapshots::Source> Snapshots::own_file(const PoolView& view, const HttpRequest& request,
+                                                     const fs::path& path) {
   const std::string name = path.filename();
   const Step step = step_of_snapshot(name);
-  auto opened = std::make_shared<const OpenFile>(path);
+  std::shared_ptr<const OpenFile> opened;
+  try {
+    if (std::error_code failed; !fs::is_regular_file(path, failed)) return std::nullopt;
+    opened = std::make_shared<const OpenFile>(path);
+  } catch (const DiskError&) {
+    return std::nullopt;
+  }
   ListedFile file;
   run_serially([&] { file = own_files_.checker().check(path, *opened, &writer_of(view, step), step); });
   if (file.is_damaged()) {
@@ -254,7 +277,8 @@ Snapshots::Source Snapshots::own_file(const PoolView& view, const HttpRequest& r
       throw HttpError(503, "this file has no receipt, and cannot be checked until all files of its step add up");
     }
   }
-  return {file.bytes(), stream_file(std::move(opened), kHdf5).stream, file.receipt().is_marked()};
+  const bool is_marked = file.receipt().has_is_marked() ? file.receipt().is_marked() : may_have_a_mark(path);
+  return Source{file.bytes(), stream_file(std::move(opened), kHdf5).stream, is_marked};
 }
 
 }  // namespace driftwell

@@ -46,12 +46,13 @@ class Snapshots {
   void take_listings_in_turn();
   ListedSnapshots judge_for_deletion(const PoolView& view);
   SnapshotListing list_for_client(const PoolView& view);
-  Source own_file(const PoolView& view, const HttpRequest& request, const std::filesystem::path& path);
+  std::optional<Source> own_file(const PoolView& view, const HttpRequest& request, const std::filesystem::path& path);
   Source other_servers_file(const PoolView& view, const HttpRequest& request);
 
   const PoolAccess pool_;
   const bool has_folder_;
   SnapshotFolder own_files_;
+  SnapshotSurvey survey_;
   SnapshotHandover handover_;
   SnapshotLeader leader_;
   Threads::Handle leading_;

@@ -22,7 +22,7 @@ SeriesHandover::SeriesHandover(const PoolAccess& pool, OrderBook& orders, Series
 
 Handover SeriesHandover::of(const Leaver& leaver) {
   // An order that has missed the leader is on a majority, and so on a server other than the leaver.
-  if (leaver.is_own_wish && orders_.is_empty()) return Handover::safe();
+  if (leaver.is_restart && orders_.is_empty()) return Handover::safe();
   const Instant now = pool_.watch.now();
   const std::lock_guard lock(mutex_);
   Case& one = cases_[leaver.id];
@@ -84,7 +84,7 @@ std::string SeriesHandover::spread_orders(const Leaver& leaver, const std::set<S
   if (orders_.is_empty()) return "";
   const ViewPtr view = pool_.watch.view();
   // Whoever asks a majority after the removal must meet one of them.
-  size_t missing = leaver.is_own_wish ? 1 : std::max((stayers.size() + 1) / 2, std::min(kKeepers, stayers.size()));
+  size_t missing = leaver.is_restart ? 1 : std::max((stayers.size() + 1) / 2, std::min(kKeepers, stayers.size()));
   for (const ServerId server : orders_.roll_call(stayers)) {
     if ((server == view->self || orders_.compare_with(server)) && --missing == 0) return "";
   }
@@ -114,7 +114,7 @@ uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<Server
   uint64_t missing = 0;
   for (const SeriesOrder& order : orders) {
     std::vector<ServerId> servers = ranking(*view->config, order.state);
-    const size_t needed = leaver.is_own_wish ? 1 : std::clamp<size_t>(servers.size(), 1, kKeepers);
+    const size_t needed = leaver.is_restart ? 1 : std::clamp<size_t>(servers.size(), 1, kKeepers);
     std::erase_if(servers, [&](ServerId server) { return !present.contains(server); });
     const uint64_t lacks = keeper_.count_missing_rows(order, servers, needed);
     // Rows that are nowhere but on a dead server are computed again, and its staying would not hasten that. Nor

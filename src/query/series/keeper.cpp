@@ -9,6 +9,7 @@
 #include "env/own_files.h"
 #include "query/series/frame_walk.h"
 #include "query/series/params.h"
+#include "query/shortage.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -69,6 +70,7 @@ void SeriesKeeper::keep_up() {
     try {
       if (const ViewPtr view = pool_.watch.view(); pool_.commands.is_following(*view)) review_all(*view);
       orders_.keep_up();
+      count_copies(*pool_.watch.view());
     } catch (const std::exception& error) {
       spdlog::debug("The series will be compared later: {}", error.what());
     }
@@ -111,36 +113,85 @@ void SeriesKeeper::review_all(const PoolView& view) {
   tidy_at_ = pool_.watch.now() + kTidyEvery;
   tidy(view.self, kSpareCopyLasts);
   scrub(orders, view.self);
-  call_keepers(view.leader == view.self ? orders : std::vector<SeriesOrder>());
+  list_own_copies(orders, view.self);
 }
 
 // Each keeper answers for its own file, and the leader for the keepers that are away or have left.
 bool SeriesKeeper::has_lost_a_copy(const PoolView& view, const SeriesOrder& order) {
-  const SeriesId id = order.state.id();
-  const bool leads = view.leader == view.self;
   return std::ranges::any_of(order.state.keepers(), [&](ServerId keeper) {
-    if (keeper != view.self) {
-      const bool stays_away =
-          silent_since_.contains(keeper) && pool_.watch.now() - silent_since_[keeper] > kKeeperMayBeAway;
-      return leads && (stays_away || !find_member(*view.config, keeper));
-    }
-    std::error_code missing;
-    if (const uint64_t bytes = fs::file_size(path_of(id), missing); missing || bytes < order.state.bytes()) {
-      if (const std::shared_ptr<RowFile> rows = rows_of(order); missing || rows->bytes() != bytes) rows->reload();
-    }
-    std::unique_lock lock(mutex_);
-    const std::shared_ptr<RowFile> rows = copies_.contains(id) ? copies_[id].rows : nullptr;
-    lock.unlock();
-    return rows && !rows->is_whole();
+    if (keeper == view.self) return lacks_own_copy(order);
+    const bool stays_away =
+        silent_since_.contains(keeper) && pool_.watch.now() - silent_since_[keeper] > kKeeperMayBeAway;
+    return view.leader == view.self && (stays_away || !find_member(*view.config, keeper));
   });
 }
 
-void SeriesKeeper::call_keepers(const std::vector<SeriesOrder>& orders) {
-  std::set<ServerId> silent;
-  for (const SeriesOrder& order : orders) silent.insert(order.state.keepers().begin(), order.state.keepers().end());
-  for (const ServerId server : orders_.roll_call(silent)) silent.erase(server);
-  std::erase_if(silent_since_, [&](const auto& entry) { return !silent.contains(entry.first); });
-  for (const ServerId server : silent) silent_since_.try_emplace(server, pool_.watch.now());
+bool SeriesKeeper::lacks_own_copy(const SeriesOrder& order) {
+  const SeriesId id = order.state.id();
+  std::error_code missing;
+  if (const uint64_t bytes = fs::file_size(path_of(id), missing); missing || bytes < order.state.bytes()) {
+    if (const std::shared_ptr<RowFile> rows = rows_of(order); missing || rows->bytes() != bytes) rows->reload();
+  }
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<RowFile> rows = copies_.contains(id) ? copies_[id].rows : nullptr;
+  lock.unlock();
+  return rows && !rows->is_whole();
+}
+
+// A server that has just started lists none until it has looked.
+void SeriesKeeper::list_own_copies(const std::vector<SeriesOrder>& orders, ServerId self) {
+  std::vector<SeriesId> kept;
+  for (const SeriesOrder& order : orders) {
+    if (order.state.stage() != State::WHOLE || std::ranges::count(order.state.keepers(), self) == 0) continue;
+    try {
+      if (fs::exists(path_of(order.state.id())) && !lacks_own_copy(order)) kept.push_back(order.state.id());
+    } catch (const std::exception& error) {
+      spdlog::debug("Series {} cannot be checked now: {}", series_id_text(order.state.id()), error.what());
+    }
+  }
+  orders_.note_kept_rows(std::move(kept));
+}
+
+// A series that has once been whole is short of copies until each of its keepers says that it has all rows.
+void SeriesKeeper::count_copies(const PoolView& view) {
+  if (view.leader != view.self || !pool_.commands.is_following(view)) {
+    counted_among_ = 0;
+    return silent_since_.clear();
+  }
+  if (pool_.watch.now() < count_at_) return;
+  count_at_ = pool_.watch.now() + kTidyEvery;
+  const uint64_t roll = roll_of_servers(view);
+  if (counted_among_ != roll) orders_.catch_up();
+  const std::vector<SeriesOrder> orders = orders_.undeleted();
+  std::set<ServerId> keepers;
+  for (const SeriesOrder& order : orders) keepers.insert(order.state.keepers().begin(), order.state.keepers().end());
+  const std::map<ServerId, std::set<SeriesId>> kept = orders_.ask_for_kept_rows(keepers);
+  std::erase_if(silent_since_,
+                [&](const auto& entry) { return !keepers.contains(entry.first) || kept.contains(entry.first); });
+  for (const ServerId server : keepers) {
+    if (!kept.contains(server)) silent_since_.try_emplace(server, pool_.watch.now());
+  }
+
+  SeriesCount count{.servers = orders.empty() ? 0 : roll};
+  std::map<std::pair<SeriesId, uint64_t>, Instant> listed_by;
+  for (const SeriesOrder& order : orders) {
+    if (order.state.stage() == State::WHOLE) {
+      // Among the same servers, one that has just become whole has its copies, although their lists are older.
+      const std::pair state(order.state.id(), order.state.serial());
+      const Instant new_one = pool_.watch.now() + 3 * kTidyEvery;
+      listed_by[state] = counted_among_ != roll ? Instant() : listed_by_.try_emplace(state, new_one).first->second;
+      if (pool_.watch.now() < listed_by[state]) continue;
+    }
+    const auto has_it = [&](ServerId keeper) {
+      return kept.contains(keeper) && kept.at(keeper).contains(order.state.id());
+    };
+    if (order.state.stage() == State::FAILED || std::ranges::all_of(order.state.keepers(), has_it)) continue;
+    ++count.short_of_copies;
+    count.bytes_to_copy += order.state.bytes();
+  }
+  count.commit(pool_);
+  counted_among_ = roll;
+  listed_by_ = std::move(listed_by);
 }
 
 // Reads the next few files of the whole series that this server keeps. One that lacks rows stays in memory, which is

@@ -60,7 +60,9 @@ class SeriesKeeper {
   void review_all(const PoolView& view);
   void review(const PoolView& view, const SeriesOrder& order);
   bool has_lost_a_copy(const PoolView& view, const SeriesOrder& order);
-  void call_keepers(const std::vector<SeriesOrder>& orders);
+  bool lacks_own_copy(const SeriesOrder& order);
+  void list_own_copies(const std::vector<SeriesOrder>& orders, ServerId self);
+  void count_copies(const PoolView& view);
   void scrub(const std::vector<SeriesOrder>& orders, ServerId self);
   void reload_spare_copy(SeriesId id);
   void tidy(ServerId self, Duration spare_copy_lasts);
@@ -90,7 +92,10 @@ class SeriesKeeper {
   std::map<SeriesId, Instant> review_at_;
   std::map<SeriesId, Computation> computations_;
   Instant tidy_at_{};
-  std::map<ServerId, Instant> silent_since_;  // The keepers that do not answer the leader.
+  Instant count_at_{};
+  std::map<std::pair<SeriesId, uint64_t>, Instant> listed_by_;  // When the keepers will know of each whole state.
+  uint64_t counted_among_ = 0;                                  // The `roll_of_servers` at the last count of copies.
+  std::map<ServerId, Instant> silent_since_;                    // The keepers that do not answer the leader.
   SeriesId scrubbed_ = 0;
 
   BackgroundCalls calls_;

@@ -391,6 +391,24 @@ std::set<ServerId> OrderBook::roll_call(const std::set<ServerId>& servers) const
   return present;
 }
 
+std::map<ServerId, std::set<SeriesId>> OrderBook::ask_for_kept_rows(const std::set<ServerId>& servers) const {
+  net::TreeTargets targets = targets_of(*pool_.watch.view(), Audience::everyone);
+  std::erase_if(targets, [&](const auto& target) { return !servers.contains(target.first); });
+  if (targets.empty()) return {};
+  targets[pool_.watch.view()->self];  // So that somebody answers.
+  pb::SeriesOrders question;
+  question.set_asks_for_kept_rows(true);
+  std::map<ServerId, std::set<SeriesId>> kept;
+  for (const pb::SeriesOrders answers = ask(question, std::move(targets)); const auto& rows : answers.kept_rows())
+    kept[rows.server()].insert(rows.series().begin(), rows.series().end());
+  return kept;
+}
+
+void OrderBook::note_kept_rows(std::vector<SeriesId> series) {
+  const std::lock_guard lock(mutex_);
+  kept_rows_ = std::move(series);
+}
+
 State OrderBook::admit(const pb::SeriesDefinition& series, const SeriesOrder& earlier) {
   State state;
   state.set_id(id_of(series));
@@ -447,6 +465,12 @@ pb::SeriesOrders OrderBook::answer(const pb::SeriesOrders& question) {
     (*answer.add_orders() = to_wire(order.state, question.with_definitions() ? order.definition.get() : nullptr))
         .set_server(self);
     if (answer.ByteSizeLong() > kBytesInACall) break;
+  }
+  if (question.asks_for_kept_rows() && counts) {
+    pb::SeriesOrders::KeptRows& kept = *answer.add_kept_rows();
+    kept.set_server(self);
+    const std::lock_guard lock(mutex_);
+    kept.mutable_series()->Add(kept_rows_.begin(), kept_rows_.end());
   }
   if (question.has_summary()) {
     answer.set_summary(summary());

@@ -42,6 +42,10 @@ class OrderBook {
   pb::SeriesState admit(const pb::SeriesDefinition& series, const SeriesOrder& earlier);
   // Those of the servers that answer.
   std::set<ServerId> roll_call(const std::set<ServerId>& servers) const;
+  // For each of the servers that answers, the series that it keeps and of which it has all rows.
+  std::map<ServerId, std::set<SeriesId>> ask_for_kept_rows(const std::set<ServerId>& servers) const;
+  // What this server answers to that, until the next call.
+  void note_kept_rows(std::vector<SeriesId> series);
   // Each takes the other's later states. Returns whether the other has been seen to store all that this server had.
   bool compare_with(ServerId other);
 
@@ -78,13 +82,14 @@ class OrderBook {
   const std::function<uint64_t()> room_;
   const std::function<int64_t()> date_;
   std::mutex writing_;        // Held while the folder changes. It is taken before the next.
-  mutable std::mutex mutex_;  // Guards the next five.
+  mutable std::mutex mutex_;  // Guards the next six.
   std::map<SeriesId, SeriesOrder> orders_;
   Deletions deletions_ = std::make_shared<pb::SeriesDeletions>();
   uint64_t closed_until_ = 0;  // See pb::SeriesOrders::closes_until.
   std::atomic<uint64_t> serial_taken_ = 0;
   Instant closed_at_{};
   bool has_changed_ = false;
+  std::vector<SeriesId> kept_rows_;
   const std::unique_ptr<Condition> changed_;
   std::atomic<bool> has_compared_ = false;
   Instant compare_at_{};
