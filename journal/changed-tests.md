@@ -741,3 +741,12 @@ Review: pending
 - Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
 
 Review: pending.
+
+## The catalogue of snapshots, and `leave --dir`
+
+- `SnapshotCensus.AnUncountedSnapshotOfOneRunHidesNoLossOfADeletedOnes` went with the census, which only counted snapshots. The catalogue names each one, so no other run's can hide it. `snapshot_verdict_test.cpp` requires the loss of some or all files to be reported in five states of a run.
+- `test_leave_makes_the_copies_of_a_server_that_its_owner_has_stopped` now stops its server with `leave --dir --restart`. Plain `leave --dir` makes the copies itself now, which would have left `leave NAME` nothing to do.
+- The tests of one copy after `leave --dir`, and of a submitter's recovered run, have moved from `known_issues` to `cluster`. They make the same assertions, which must now hold.
+- With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
+
+Review: pending.

@@ -39,7 +39,7 @@ def test_leave_makes_the_copies_of_a_server_that_its_owner_has_stopped(tmp_path)
     with pool_of(tmp_path, "abcd") as labs:
         labs.operate("submit", *IC, "--steps", 10, "--keep-every", 5)
         wait_for_step(labs, 10)
-        driftwell("leave", "--dir", tmp_path / "d")
+        driftwell("leave", "--dir", tmp_path / "d", "--restart")
         labs.operate("leave", "d")
         assert survives_loss_of_any(1, [labs.servers[name] for name in "abc"], [5, 10])
 

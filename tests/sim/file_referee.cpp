@@ -3,9 +3,11 @@
 #include <sstream>
 
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/consensus/quorum.h"
 #include "query/answers/snapshot_notes.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/digests/digest_file.h"
+#include "query/shortage.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -89,6 +91,66 @@ std::string lack_of_snapshots(World& world, Referee& referee) {
       if (const size_t copies = copies_of(snapshots[step], run.expected(step).tally); copies < 2)
         return fmt::format("the snapshot of step {} of {} has {} of 2 copies", step, run.name(), copies);
     }
+  }
+  return "";
+}
+
+CountReferee::CountReferee(World& world, Referee& referee)
+    : world_(world), referee_(referee), epoch_(referee.config().epoch()) {
+  for (RunRecord& run : referee.runs()) {
+    for (const auto& [step, writings] : snapshots_of(run.id(), members_of(world, referee))) {
+      if (step < run.end() && copies_of(writings, run.expected(step).tally) >= 2) snapshots_.push_back({&run, step});
+    }
+  }
+}
+
+std::vector<size_t> CountReferee::count_copies() const {
+  std::map<RunId, std::map<uint64_t, Writings>> on_disks;
+  std::vector<size_t> copies;
+  for (const auto& [run, step] : snapshots_) {
+    if (!on_disks.contains(run->id())) on_disks[run->id()] = snapshots_of(run->id(), members_of(world_, referee_));
+    copies.push_back(copies_of(on_disks[run->id()][step], run->expected(step).tally));
+  }
+  return copies;
+}
+
+void CountReferee::check_status(const HostSet& emptied, const std::string& lack_of_rows) {
+  const std::vector<size_t> copies = count_copies();
+  const uint64_t unreadable = std::ranges::count(copies, 0), with_one = std::ranges::count(copies, 1);
+  for (const Host* host : members_of(world_, referee_)) {
+    const auto view = host->view();
+    const auto is_back = [&](ServerId server) {
+      const pb::MemberEntry* member = find_member(*view->config, server);
+      return member != nullptr && member->taken_in_epoch() > epoch_;
+    };
+    if (!view || !view->caught_up || !std::ranges::all_of(emptied, is_back)) continue;
+    const Shortage said = shortage_of(*view);
+    if (said.unchecked_servers > 0) continue;
+    if (with_one > 0) world_.timeline.count("referee", "(referee) checks the count of snapshots with one copy");
+    require(
+        said.unreadable_snapshots >= unreadable && said.unreadable_snapshots + said.snapshots >= unreadable + with_one,
+        "{} counts {} snapshots as unreadable and {} as short of copies, but the disks have {} and {}", host->name(),
+        said.unreadable_snapshots, said.snapshots, unreadable, with_one);
+    require(said.series > 0 || lack_of_rows.empty(), "{} counts no series, but {}", host->name(), lack_of_rows);
+  }
+}
+
+std::string CountReferee::unmended() {
+  const pb::ClusterConfig& config = referee_.config();
+  const std::vector<std::string> alerts = snapshot_alerts(config, 0);
+  const auto tells_of_a_loss = [](const std::string& alert) { return alert.find(" has lost ") != std::string::npos; };
+  const std::vector<size_t> copies = count_copies();
+  for (size_t i = 0; i < copies.size(); ++i) {
+    const auto& [run, step] = snapshots_[i];
+    if (copies[i] >= 2) continue;
+    const std::string what = fmt::format("the snapshot of step {} of {}", step, run->name());
+    const bool can_be_written = referee_.runs().is_wanted(*run, step) && !is_blocked(config, run->id());
+    if (copies[i] == 1 || can_be_written) return fmt::format("{} has {} of 2 copies", what, copies[i]);
+    if (std::ranges::none_of(alerts, tells_of_a_loss)) return what + " is lost, and no alert says so";
+    const pb::Run* listed = find_run(config, run->id());
+    world_.timeline.count("referee", listed == nullptr            ? "(sim) a deleted run's snapshot is lost"
+                                     : listed->replaced_by() != 0 ? "(sim) a replaced run's snapshot is lost"
+                                                                  : "(sim) a listed run's snapshot is lost");
   }
   return "";
 }

@@ -107,6 +107,7 @@ class Simulation {
     if (series_) require_files(*series_);
     if (referee_.all_repaired() && !timeline().chance.happens(0.5)) lose_a_minority(*run);
     restart_all_members(*run);
+    if (series_) lose_files(*series_, *referee_.runs().find(run->id()));
   }
 
   void lose_a_minority(const RunRecord& run) {
@@ -261,16 +262,66 @@ class Simulation {
     });
   }
 
-  // With all runs paused, the files must become whole. A removal must then leave them so at the moment when it ends.
-  void require_files(SeriesClients& series) {
-    const auto lacking = [&] {
-      return lack_of_snapshots(world_, referee_) + lack_of_digests(world_, referee_) + series.lack_of_rows();
-    };
+  void pause_all_runs() {
     const auto is_at_rest = [&] { return std::ranges::none_of(referee_.config().runs(), is_running); };
     await("pause its runs", 2s, [&, shown = uint64_t{0}]() mutable {
       operator_.focus_on(nullptr);
       return std::exchange(shown, referee_.shown()) == referee_.shown() && is_at_rest() ? "" : "one goes on";
     });
+  }
+
+  // Storms seldom leave a run that has snapshots in a state other than living.
+  void put_away(RunRecord& run) {
+    Chance& chance = timeline().chance;
+    RunRecord& branch = operator_.add_branch(run, chance.among({run.first(), run.end() - 1}));
+    if (chance.happens(0.6)) {
+      branch.replaces = run.id();
+      branch.is_reversible = chance.happens(0.7);
+    }
+    operator_.submit(branch);
+    await("take a branch", 500ms, [&] { return operator_.outstanding(); });
+    if (branch.given_up) return;
+    require_progress(branch, 2, "as a branch");
+    await("put a run away", 1s, [&] {
+      if (branch.replaces == 0) operator_.delete_unless_last(run);
+      const pb::Run* listed = find_run(referee_.config(), run.id());
+      return listed == nullptr || listed->hidden() ? operator_.outstanding() : "it is still there";
+    });
+  }
+
+  // By now the pool may have runs in every state. Two servers lose their snapshots and rows, and it must tell the
+  // truth.
+  void lose_files(const SeriesClients& series, RunRecord& run) {
+    pause_all_runs();
+    if (referee_.all_repaired() && referee_.runs().is_wanted(run) && timeline().chance.happens(0.7)) put_away(run);
+    pause_all_runs();
+    await("complete its files again", 1s, [&] { return lack_of_snapshots(world_, referee_) + series.lack_of_rows(); });
+    CountReferee count(world_, referee_);
+    HostSet emptied;
+    for (Host* host : {timeline().chance.among(members()), timeline().chance.among(members())}) {
+      emptied.insert(host->id);
+      host->crash();
+      FolderContents files = contents_of(host->folder);
+      std::erase_if(files, [](const auto& file) {
+        return file.first.parent_path().parent_path().filename() == kSnapshotFolder ||
+               file.first.extension() == ".rows";
+      });
+      host->replace_files(files);
+      host->start();
+    }
+    await("mend or report the files that two servers have lost", 100ms, [&] {
+      const std::string rows = series.lack_of_rows();
+      count.check_status(emptied, rows);
+      return count.unmended() + rows;
+    });
+  }
+
+  // With all runs paused, the files must become whole. A removal must then leave them so at the moment when it ends.
+  void require_files(SeriesClients& series) {
+    const auto lacking = [&] {
+      return lack_of_snapshots(world_, referee_) + lack_of_digests(world_, referee_) + series.lack_of_rows();
+    };
+    pause_all_runs();
     await("complete its files", 1s, [&] {
       const std::string unread = series.outstanding();
       return unread.empty() ? lacking() : unread;

@@ -1,8 +1,7 @@
-"""A submitter's runs should raise no alert for others."""
+"""A submitter's runs raise no alert for others."""
 
 import time
 
-from support.known_issue import known_issue
 from support.program import driftwell
 from support.runs import Runs
 
@@ -23,5 +22,4 @@ def test_a_submitter_brings_back_its_replaced_run_without_an_alert(start_pool, t
     for _ in range(125):
         alerts.update(alert for alert in runs.get("live", "status")["alerts"] if "run old" in alert)
         time.sleep(0.2)
-    with known_issue("submitters-recovered-run-raises-an-alert", always=False):
-        assert not alerts
+    assert not alerts
