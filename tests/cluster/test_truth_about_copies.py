@@ -1,4 +1,4 @@
-"""The status and the alerts tell the truth about the copies of snapshots and series, whatever has become of their run."""
+"""The status and the alerts tell the truth about the copies of snapshots and series, for runs in any state."""
 
 import collections
 import json
@@ -129,8 +129,8 @@ def test_a_snapshot_that_was_taken_away_stays_so_on_new_disks(how, tmp_path):
 
 def test_an_abandoned_writing_of_a_deleted_runs_snapshot_holds_up_no_removal(tmp_path):
     def is_written():
-        copies = holders(labs).values()
-        return copies and {len(each) for each in copies} == {2} and not get_json(labs, "/v1/runs/a/snapshots")["pending"]
+        counts = {len(copies) for copies in holders(labs).values()}
+        return counts == {2} and not get_json(labs, "/v1/runs/a/snapshots")["pending"]
 
     with pool_of(tmp_path, "abcd") as labs:
         write_snapshot(labs, COUNT)
