@@ -741,3 +741,33 @@ Review: pending
 - Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
 
 Review: pending.
+
+## Tests that follow physics version 13
+
+[Version 13 bounds its errors](decisions/bounded-force-errors.md), in small runs too. No release has had it.
+
+- `test_large_runs_keep_their_bits` held a digest for version 12 that the unreleased walk had made. It now holds the one that release 0.8 gives for the same command.
+- `test_a_new_run_gets_the_newest_version_unless_it_asks_for_another` demanded that a new small run has the bits of version 10. It now demands those of version 13, and that version 12 has those of version 10.
+- `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, in the commit of the product's change. The others are as they were.
+- The recorded counts rise. The work of a step goes from 257 to 381, where release 0.8 had 357. A small pool's bytes go from 25.5 to 28.9 a particle, where release 0.8 had 25.7. That is the price of the accuracy.
+## The dying server of `test_an_answer_that_breaks_off_is_not_joined_to_the_next` also gives the current status
+
+`query` now asks for `/v1/status?current=1` first, to settle its run. The stand-in cut off every answer but that to the bare `/v1/status`, so the command left it before its query, and rightly succeeded elsewhere.
+It now answers both forms, and cuts off the query's answer as before. The assertions are unchanged. Review: pending
+
+## The simulator's referee opens a series' rows with their generation
+
+The checksums of rows now have the release beside the order, so `series_clients.cpp` found no row in any file. It now opens them with `generation_of` the state, as it did with the order.
+It still demands two whole copies, of that very order. Review: pending
+## The query service's tests shared a scratch folder
+
+`LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.
+Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
+## The catalogue of snapshots, and `leave --dir`
+
+- `SnapshotCensus.AnUncountedSnapshotOfOneRunHidesNoLossOfADeletedOnes` went with the census, which only counted snapshots. The catalogue names each one, so no other run's can hide it. `snapshot_verdict_test.cpp` requires the loss of some or all files to be reported in five states of a run.
+- `test_leave_makes_the_copies_of_a_server_that_its_owner_has_stopped` now stops its server with `leave --dir --restart`. Plain `leave --dir` makes the copies itself now, which would have left `leave NAME` nothing to do.
+- The tests of one copy after `leave --dir`, and of a submitter's recovered run, have moved from `known_issues` to `cluster`. They make the same assertions, which must now hold.
+- With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
+
+Review: pending.

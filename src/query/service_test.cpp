@@ -18,6 +18,14 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
+// A service that starts deletes the answers in its scratch folder, so it must not share one with another process.
+struct OwnFolder {
+  OwnFolder() { std::filesystem::create_directories(path); }
+  ~OwnFolder() { std::filesystem::remove_all(path); }
+
+  const std::filesystem::path path = testing::TempDir() + fmt::format("driftwell-answers-{}", ::getpid());
+};
+
 constexpr RunId kReplay = 99;
 
 struct FixedQuota final : DiskQuota {
@@ -137,12 +145,13 @@ class QueryServiceTest : public testing::Test {
   TestExecutor executor{pool};
   LockstepThreads threads{pool};
   FixedQuota quota;
+  const OwnFolder scratch;
   QueryService service{pool[self],
                        executor,
                        threads,
                        store,
                        [this](const pb::Command& command, const auto& done) { act_as_leader(command, done); },
-                       {.scratch_folder = testing::TempDir(), .digests_folder = digests_folder, .disk_quota = &quota}};
+                       {.scratch_folder = scratch.path, .digests_folder = digests_folder, .disk_quota = &quota}};
   const std::vector<Route> routes = service.routes();
 };
 
@@ -440,6 +449,44 @@ TEST_F(ReleaseTest, OneWhoseSenderHasGoneEndsNothing) {
   request.is_awaited = [] { return false; };
   EXPECT_NE(release(), 200);
   EXPECT_TRUE(releases.empty());
+}
+
+TEST_F(QueryServiceTest, AQueryKeepsItsStepForAsLongAsItComputes) {
+  const auto picture = [](const char* width) {
+    return HttpRequest{.method = "GET", .parameters = {{"centre", "0,0,0"}, {"width", width}}, .caller = {"ada"}};
+  };
+  executor.job_time = 200ms;
+  ASSERT_EQ(get("/v1/steps/0/projection", picture("1")).status, 200);  // The step is then indexed.
+  hear_leader();
+  const auto response = ask("/v1/steps/0/projection", picture("2"));
+  pool.run(100ms);
+  executor.job_time = 200s;  // For the job after the scan.
+  const auto pins_during = [&](std::chrono::seconds time) {
+    const int before = pins;
+    for (; time > 0s; --time) {
+      hear_leader();
+      pool.run(1s);
+    }
+    return pins - before;
+  };
+  pins_during(100s);
+  EXPECT_GT(pins_during(30s), 0);
+  ASSERT_EQ(response->status, 0);
+  while (response->status == 0) pins_during(1s);
+  pins_during(10s);
+  EXPECT_EQ(pins_during(60s), 0);
+}
+
+TEST_F(QueryServiceTest, AHistoryOfANamedRunWaitsThroughAChangeOfTheDefault) {
+  const HttpRequest request{.method = "GET", .parameters = {{"from", "5"}, {"wait", "10"}}};
+  const auto response = ask("/v1/runs/first/history", request);
+  pool.run(1s);
+  config.add_runs()->set_id(kReplay);
+  config.mutable_runs(1)->set_name("second");
+  history_of_replay = history;
+  show();
+  pool.run(1s);
+  EXPECT_EQ(response->status, 0);
 }
 
 class SlowDownloadTest : public QueryServiceTest {
