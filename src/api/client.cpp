@@ -59,7 +59,7 @@ HttpResponse PoolClient::request(const std::string& method, const std::string& t
   while (true) {
     try {
       HttpResponse response = server().request(method, target, body, sink ? watched_sink : sink);
-      if (may_be_answered_elsewhere(response)) std::ranges::rotate(servers_, servers_.begin() + 1);
+      if (may_be_answered_elsewhere(response)) std::rotate(servers_.begin(), servers_.begin() + 1, servers_.end());
       return response;
     } catch (const ConnectionError& error) {
       if (has_begun || server().url() == chosen_url_) throw;
