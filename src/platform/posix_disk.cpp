@@ -22,7 +22,8 @@ constexpr const char* kSpareFile = "spare-room";
 constexpr const char* kProbeFile = "quota-probe";
 
 constexpr std::chrono::seconds kProbeQuotaEvery(30);
-constexpr uint64_t kQuotaOverProbedPart = 8;
+constexpr uint64_t kMostProbedBytes = 2ULL << 30;  // Four times the largest reserve.
+constexpr int kBisectionsOfQuota = 6;
 
 constexpr uint64_t kCapacityOverEmptyPart = 10;  // Cache files leave that part empty.
 
@@ -153,7 +154,7 @@ class PosixDisk::File final : public Disk::Appender {
         const std::shared_lock no_probe(disk_.probe_mutex_);
         return ::pwrite(file_.get(), blocks.data() + done, blocks.size() - done, static_cast<off_t>(end_ + done));
       });
-      if (count < 0 && errno == EDQUOT) disk_.note_quota(claimed_end_ - end_ - done);
+      if (count < 0 && errno == EDQUOT) disk_.meet_quota(claimed_end_ - end_ - done);
       if (count >= 0) {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
@@ -275,7 +276,7 @@ void PosixDisk::measure_free_space() {
   struct statvfs status {};
   if (::fstatvfs(directory_.get(), &status) != 0) return;
   const uint64_t in_file_system = uint64_t{status.f_bavail} * status.f_frsize;
-  if (left_of_quota() < in_file_system) probe_quota();
+  probe_quota(in_file_system);
   free_bytes_ = std::min(in_file_system, left_of_quota());
   if (free_bytes_ >= 4 * kSpareBytes) grow_spare_room(free_bytes_ - 3 * kSpareBytes);
   if (wants_spare_room_) shrink_cache();  // Otherwise this may be a program that only reads a server's folder.
@@ -288,31 +289,49 @@ uint64_t PosixDisk::left_of_quota() const {
   return quota - std::min(quota, occupied_bytes());
 }
 
-void PosixDisk::note_quota(uint64_t unwritten_bytes) {
-  const uint64_t occupied = occupied_bytes();
-  if (quota_bytes_.exchange(occupied - std::min(occupied, unwritten_bytes)) == UINT64_MAX)
-    spdlog::warn("A quota leaves {} only about {} MB. A --disk within that spares the pool the surprise",
-                 folder_.string(), quota_bytes_ / 1'000'000);
+void PosixDisk::set_quota(uint64_t bytes) {
+  proven_bytes_ = bytes;
   next_probe_ = std::chrono::steady_clock::now() + kProbeQuotaEvery;
+  if (quota_bytes_.exchange(bytes) == UINT64_MAX && bytes != UINT64_MAX)
+    spdlog::info("A quota leaves {} about {} MB", folder_.string(), bytes / 1'000'000);
+}
+
+void PosixDisk::meet_quota(uint64_t unwritten_bytes) {
+  const uint64_t occupied = occupied_bytes();
+  set_quota(occupied - std::min(occupied, unwritten_bytes));
   free_bytes_ = 0;
   errno = EDQUOT;
 }
 
-// The quota may have been raised, or the user's other files removed. A probe may take all that is left, so no write
-// goes on meanwhile.
-void PosixDisk::probe_quota() {
-  const auto now = std::chrono::steady_clock::now();
-  if (!wants_spare_room_ || now < next_probe_.load()) return;
+// Disks that are wholly full have no room to compact their logs, so a quota must be known before it is met. As the
+// folder grows, this makes sure that it could grow as much again. A known quota is tried now and then, since it may
+// have been raised. A probe may take all that is left, so no write goes on meanwhile.
+void PosixDisk::probe_quota(uint64_t free_in_file_system) {
+  const uint64_t occupied = occupied_bytes(), ahead = std::min(occupied, kMostProbedBytes);
+  const bool is_known = quota_bytes_ != UINT64_MAX;
+  const bool is_due = is_known
+                          ? std::chrono::steady_clock::now() >= next_probe_.load()
+                          : limit_bytes_ == 0 && occupied > 2 * kSpareBytes && occupied + ahead / 2 > proven_bytes_;
+  if (!is_due || !wants_spare_room_ || ahead > free_in_file_system / 2) return;
   const std::unique_lock no_writes(probe_mutex_, std::try_to_lock);
   if (!no_writes) return;
-  next_probe_ = now + kProbeQuotaEvery;
-  const uint64_t more = std::max(quota_bytes_ / kQuotaOverProbedPart, kSpareBytes);
-  const Descriptor file(::open((folder_ / kProbeFile).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (file && ::fallocate(file.get(), 0, 0, static_cast<off_t>(left_of_quota() + more)) == 0) {
-    quota_bytes_ += more;
-    next_probe_ = now;
+
+  const auto fits = [&](uint64_t bytes) {
+    const Descriptor file(::open((folder_ / kProbeFile).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+    const bool is_refused = (!file || ::fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) && errno == EDQUOT;
+    ::unlink((folder_ / kProbeFile).c_str());
+    return !is_refused;
+  };
+  if (fits(ahead)) {
+    set_quota(occupied + ahead < quota_bytes_ ? quota_bytes_.load() : UINT64_MAX);
+    proven_bytes_ = occupied + ahead;
+    return;
   }
-  ::unlink((folder_ / kProbeFile).c_str());
+  uint64_t left = 0;
+  for (int bisection = 1; bisection <= kBisectionsOfQuota; ++bisection) {
+    if (fits(left + (ahead >> bisection))) left += ahead >> bisection;
+  }
+  set_quota(occupied + left);
 }
 
 void PosixDisk::grow_spare_room(uint64_t bytes) {

@@ -61,9 +61,10 @@ class PosixDisk final : public Disk {
   void remove_cache_file(const std::string& name);
   // Asks the file system how much is free. Blocks.
   void measure_free_space();
-  // The file system's figures leave out a user's quota, so that is learnt from the write that meets it.
-  void note_quota(uint64_t unwritten_bytes);
-  void probe_quota();
+  // The file system's figures leave out a user's quota, so that is learnt from probes, or from the write that meets it.
+  void probe_quota(uint64_t free_in_file_system);
+  void meet_quota(uint64_t unwritten_bytes);
+  void set_quota(uint64_t bytes);
   uint64_t occupied_bytes() const;
   uint64_t left_of_quota() const;
   void grow_spare_room(uint64_t bytes);
@@ -80,6 +81,7 @@ class PosixDisk final : public Disk {
   std::atomic<uint64_t> written_ = 0;
   std::atomic<uint64_t> free_bytes_ = 0;
   std::atomic<uint64_t> quota_bytes_ = UINT64_MAX;  // What `occupied_bytes` can reach.
+  std::atomic<uint64_t> proven_bytes_ = 0;          // The last probe found room for this many.
   std::atomic<std::chrono::steady_clock::time_point> next_probe_{};
   std::shared_mutex probe_mutex_;  // Writes share it.
   std::atomic<bool> wants_spare_room_ = false;

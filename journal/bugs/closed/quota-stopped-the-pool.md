@@ -6,9 +6,11 @@
 
 **The cause.** A quota does not show in `statvfs`, so the pool saw ample room. A write beyond it fails with `EDQUOT`, and only `ENOSPC` made the cache and the spare file give way.
 
-**The fix.** Both errors mean a full disk. A server also takes what it holds at an `EDQUOT` as its capacity, so the pool's rules for full disks apply. Every 30 s it tries to allocate an eighth more, with its own writes held off, and so learns of a raised quota.
-`quotactl_fd` would tell the quota in advance, but not on NFS or Lustre, and no kernel at hand could test it.
+**The fix.** Both errors mean a full disk, and a server takes its quota as its capacity, so the pool's rules for room apply. It learns the quota with a probe: whenever its folder has grown by a half, it allocates a file as large again, up to 2 GiB, and deletes it at once. If that is refused, six bisections find the quota. A known quota is tried again every 30 s, and a write that meets it sets it too.
 
-**What is left.** The quota is learnt only when it is met, and anew after a restart, so the run can wait for room once. `--disk` avoids that. Without `fallocate`, a raised quota needs a restart.
+**What failed.** We first learnt the quota only from the write that met it. Commands and queries then worked, but the run still stood for good: its disks were wholly full of logs, so thinning could compact nothing.
+`quotactl_fd` would tell the quota without a probe, but not on NFS or Lustre, and no kernel at hand could test it.
 
-**The test.** `tests/cluster/test_disk_quota.py`, in which a preloaded library plays the quota.
+**Its cost.** Writes wait during a probe, which happens a few times in a server's life and then once for each further GiB at its peak. A server with `--disk` probes only after it has met a quota. Where `fallocate` is lacking, a quota is learnt only when it is met, so give `--disk` there.
+
+**The test.** `tests/cluster/test_disk_quota.py`, in which a preloaded library plays the quota. One case lowers it suddenly, and one lets a run grow toward it.
