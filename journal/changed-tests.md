@@ -742,6 +742,23 @@ Review: pending
 
 Review: pending.
 
+## Tests that follow physics version 13
+
+[Version 13 bounds its errors](decisions/bounded-force-errors.md), in small runs too. No release has had it.
+
+- `test_large_runs_keep_their_bits` held a digest for version 12 that the unreleased walk had made. It now holds the one that release 0.8 gives for the same command.
+- `test_a_new_run_gets_the_newest_version_unless_it_asks_for_another` demanded that a new small run has the bits of version 10. It now demands those of version 13, and that version 12 has those of version 10.
+- `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, in the commit of the product's change. The others are as they were.
+- The recorded counts rise. The work of a step goes from 257 to 381, where release 0.8 had 357. A small pool's bytes go from 25.5 to 28.9 a particle, where release 0.8 had 25.7. That is the price of the accuracy.
+## The dying server of `test_an_answer_that_breaks_off_is_not_joined_to_the_next` also gives the current status
+
+`query` now asks for `/v1/status?current=1` first, to settle its run. The stand-in cut off every answer but that to the bare `/v1/status`, so the command left it before its query, and rightly succeeded elsewhere.
+It now answers both forms, and cuts off the query's answer as before. The assertions are unchanged. Review: pending
+
+## The simulator's referee opens a series' rows with their generation
+
+The checksums of rows now have the release beside the order, so `series_clients.cpp` found no row in any file. It now opens them with `generation_of` the state, as it did with the order.
+It still demands two whole copies, of that very order. Review: pending
 ## The query service's tests shared a scratch folder
 
 `LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.

@@ -76,6 +76,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [A second revocation marked a sound run, if the first had been undone](closed/revocation-after-an-undo-marked-a-sound-run.md)
 - [Snapshots that were due of false steps kept `revoke` from mending a run](closed/due-snapshots-block-a-mend.md)
 - [A hostile leader's holds on single steps stayed until their run was deleted](closed/invented-holds-outlast-a-revocation.md)
 - [A hostile leader could leave the pool's clock just short of its overflow](closed/clock-near-its-overflow.md)
@@ -377,6 +378,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [A sound server with a costly slice was taken for hung](closed/costly-slice-was-taken-for-hung.md)
 - [A firewall that rejects calls had sound servers expelled](closed/rejecting-firewall-expelled-servers.md)
 - [An old CPU had to compute when only its disk was needed](closed/old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](closed/blocked-server-costs-seven-seconds.md)
@@ -408,7 +410,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [A branch's history had one step in its parent's units](closed/history-kept-the-parents-units.md)
+- [Series that followed a run shut every other token out](closed/live-series-shut-others-out.md)
+- [One silent server stalled all series, and their keepers held up its removal](closed/silent-server-stalled-series.md)
+- [A series' row named a step that was gone, and `history` did not wait](closed/row-named-a-step-that-was-gone.md)
+- [A long `bound` lost its step, and its series kept beginning again](closed/long-query-lost-its-step.md)
 - [The reader of lists knew words, and no cells](closed/lists-had-no-cells.md)
+- [The potential lacked the wells of a crowd of heavy particles](closed/crowd-of-heavy-particles-had-no-wells.md)
 - [A stripped group left the list, and its nucleus had its mass](closed/merged-groups-come-back.md)
 - [Some queries timed out under the full load](closed/some-queries-time-out.md)
 - [The columns of a list were mixed, and exact IDs in floating point were refused](closed/columns-of-a-list-were-mixed.md)
@@ -511,6 +519,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Signs of life ended long queries, in a current Python and behind a reverse proxy](closed/signs-of-life-ended-long-queries.md)
 - [A full or failing disk answered with a 500](closed/failing-disk-answered-500.md)
 - [Under `ulimit -v`, one token could keep other researchers out](closed/one-token-takes-all-threads.md)
 - [A large `ulimit -s` stopped a server](closed/large-stacks-stopped-a-server.md)
@@ -525,6 +534,14 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [yt selected particles of type 0 outside a region, and `external=[]` was ignored](closed/yt-selected-gas-outside-a-region.md)
+- [The page's view turned to another run](closed/page-turned-to-another-run.md)
+- [IDs that yt had read could not be given back, and `frame` refused `sources`](closed/arrays-from-yt-were-not-taken.md)
+- [`to_potential` forgot a parent's external potentials](closed/potential-forgot-the-parents-halo.md)
+- [Plots through the reader for yt wrapped round, or left particles out](closed/yt-plots-wrapped-round.md)
+- [`query --out` wrote JSON or PNG into a file named `.h5`](closed/query-misnamed-its-files.md)
+- [Clients left the only server that they could reach, and stayed with one that could not answer](closed/client-left-its-only-server.md)
+- [`export` wrote another run after its server had died](closed/export-wrote-another-run.md)
 - [The page froze, missed replacements and named dead servers](closed/page-on-slow-runs.md)
 - [A branch's energy error counted the change of physics](closed/branchs-energy-error-was-its-parents.md)
 - [The clients changed some selections without a word](closed/clients-changed-a-selection.md)
@@ -660,6 +677,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Physics
 
+- [Forces on satellites missed their accuracy](closed/satellites-missed-the-accuracy.md)
 - [The advised step ignored the thickness of a flattened potential](closed/advised-step-ignored-a-sheet.md)
 - [The audit barred sound servers in a large pool with small slices](closed/audit-barred-sound-servers.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](closed/clumps-on-the-position-grid.md)
@@ -703,6 +721,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [A new run with an ID that release 0.7 had deleted wrote over that run's snapshots](closed/id-that-0-7-deleted-came-back.md)
+- [A series joined two releases' answers](closed/series-joined-two-releases.md)
 - [The work after release 0.8 changed physics version 12 and wire version 14 in place](closed/physics-version-12-changed-in-place.md)
 - [Early in an upgrade from 0.6, `leave` was refused for an upgraded server with a deleted run's snapshot](closed/leave-was-refused-early-in-an-upgrade.md)
 - [One command of a newer program left a pool dead after its upgrade](closed/new-order-to-an-old-pool.md)

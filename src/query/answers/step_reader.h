@@ -1,5 +1,5 @@
 // Reads one version of one committed step for one request. It returns a result only if every slice that the result
-// could depend on has been scanned exactly once.
+// could depend on has been scanned exactly once. The step is kept for as long as its reader lives.
 #pragma once
 
 #include <array>
@@ -99,7 +99,8 @@ class StepReader {
   enum class Purpose {
     reading,  // The step is kept askable.
     pinning,  // The caller is about to pin it.
-    passing,  // No client is told that it can be asked for. So it gets no pin, and may be one of a stretch.
+    passing,  // No client is told that it can be asked for. So it gets a pin only if the reading takes long.
+              // It may be one of a stretch, which the caller must keep.
   };
   StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker,
              Purpose purpose = Purpose::reading);
@@ -108,6 +109,9 @@ class StepReader {
   void keep_askable() const {
     if (purpose_ != Purpose::passing) pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user, !is_newest_);
   }
+
+  // Turn it off for a copy that is only stored, and would keep the step for nobody.
+  void set_renewing(bool renews);
 
   Step step() const { return Step{commit_.step()}; }
   // Names the run that stores the step, which may be a replay, and the step's number there.
@@ -135,6 +139,10 @@ class StepReader {
   bool answers_as_row() const { return answers_as_row_; }
   // From here on, only these slices of this version are read. Throws VersionChanged if it is not the map's.
   void restrict_to(const pb::Version& version, const pb::Share& slices);
+
+  // The greatest share of a potential that the models of the mass have left out so far. Empty if none was used.
+  std::optional<double> missing_well() const { return missing_well_; }
+  void note_missing_well(double share) { missing_well_ = std::max(missing_well_.value_or(0), share); }
 
   // About how much of its CPU a scan of the selection would take from each server that it reaches.
   double estimate_seconds(const pb::Selection& selection);
@@ -176,8 +184,6 @@ class StepReader {
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
   Sums add_up(const pb::PartialResult& result, const std::function<Sums()>& empty_sums) const;
   ScanRequest request_for(pb::QueryTask task, std::vector<pb::Part> parts) const;
-  // Keeps the step askable for as long as the result lives.
-  std::shared_ptr<void> keep_renewing() const;
   pb::PartialResult scan(pb::QueryTask task, std::vector<pb::Part> parts);
   std::vector<pb::PartialResult> scan_each(std::vector<pb::QueryTask> tasks);
 
@@ -193,11 +199,13 @@ class StepReader {
   bool is_latest_;  // The pool chose the step, so the asker is not charged for keeping it.
   bool is_newest_;  // Nobody was promised the step, so it is refused if there is no room for it.
   StepKey key_;
+  std::shared_ptr<void> renewal_;  // Keeps the step while any copy of this reader lives.
   pb::Commit commit_;
   pb::Standing standing_;
   Physics physics_;
   StepMapPtr map_;  // Null until it is needed.
   std::optional<std::vector<pb::Part>> only_;
+  std::optional<double> missing_well_;
 };
 
 Particles sorted_by_id(const Particles& particles);

@@ -40,8 +40,9 @@ void check_quota(const pb::ClusterConfig& config, std::span<const SeriesOrder> o
   for (const SeriesOrder& other : others) {
     if (of_token && other.definition->owner() != owner) continue;
     // One that the pool has opened again, to make a copy, is not its owner's doing.
-    const bool is_under_way =
-        other.state.stage() == State::OPEN && other.state.keepers().empty() && !is_dormant(config, *other.definition);
+    const bool is_under_way = other.state.stage() == State::OPEN &&
+                              (other.state.keepers().empty() || other.state.is_superseded()) &&
+                              !is_dormant(config, *other.definition);
     taken.open += is_under_way ? 1 : 0;
     ++taken.stored;
     taken.definition_bytes += other.definition->ByteSizeLong();
@@ -49,8 +50,13 @@ void check_quota(const pb::ClusterConfig& config, std::span<const SeriesOrder> o
   }
   const Quota& most = of_token ? kOfAToken : kOfThePool;
   const char* const who = of_token ? "this token" : "the pool";
-  if (taken.stored > most.stored || taken.definition_bytes > most.definition_bytes ||
-      taken.row_bytes > most.row_bytes) {
+  if (taken.definition_bytes > most.definition_bytes) {
+    throw HttpError(
+        413,
+        "the series of {} may have lists of IDs and points of {} MiB in all, which leaves no room for this one; {}",
+        who, most.definition_bytes >> 20, advice_to_delete(config, others, owner));
+  }
+  if (taken.stored > most.stored || taken.row_bytes > most.row_bytes) {
     throw HttpError(413, "{} has {} series of about {} MiB, which leaves no room for this one; {}", who,
                     taken.stored - 1, (taken.row_bytes - order.estimated_bytes) >> 20,
                     advice_to_delete(config, others, owner));
