@@ -9,6 +9,7 @@ These entries record measurements and checks, with the figures of their day. [Pe
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.
 - [The working day on 600 machines](the-day-on-600-machines.md)
 - [An hour on 80 machines](an-hour-on-80-machines.md): the long day, with a collision, full disks and a second run.
+- [Why a long working day collapses](why-a-long-day-collapses.md): faults and researchers multiply, on 40 machines.
 - [A thousand machines](a-thousand-machines.md): 4.4 billion particles through a failure, and how the step grows with the pool.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
@@ -39,6 +40,7 @@ These entries record measurements and checks, with the figures of their day. [Pe
 - [Checking guests, series and submitters](checking-guests-series-and-submitters.md): the same check of those, of cache files and of the holes' recoil.
 - [Checking release 0.6](checking-release-0-6.md): every run of the last check, with the old cases, the planted bugs, the sanitizers and 72 servers.
 - [Checking release 0.8](checking-release-0-8.md): every run of its last check, and the faults and the network that were added for it.
+- [The first testers of release 0.9](first-testers-of-release-0-9.md): what held, and the leads.
 - [Where the documents of release 0.6 disagreed](documents-that-disagreed.md): each contradiction and untrue statement, and whether it is settled.
 - [A newcomer's trial of the manual](a-newcomers-trial.md): what stopped it, and what the design pages left out.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.

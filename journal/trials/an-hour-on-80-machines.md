@@ -64,3 +64,9 @@ We have not separated the visitors of kept steps from the repair of those steps,
 **Do these CPUs gain from the leaner walk?** Yes. On the 81 machines, `evolve` of 2 million particles was about 1.2 times as fast as release 0.7's.
 
 **Were the hosts at fault?** Only in part: the first attempt's machines then made 680 to 970 steps an hour on [ordinary days](days-on-80-machines.md#the-last-days-of-release-08).
+
+**Is the collapse new?** No. Release 0.7 made 564, 288 and 84 steps an hour in the first three periods of five minutes of such a day. Only the figures of that day survive, and not its logs.
+
+**What was checked.** In the whole hour, 624 of 56,621 queries went unanswered. The answers were not checked, since the script's last `pause` named no run. 300 forces of step 279 were right, with a median error of 4.5e-4.
+
+[A later day on 40 machines](why-a-long-day-collapses.md) separated the causes.

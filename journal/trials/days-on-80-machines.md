@@ -188,4 +188,4 @@ One day of 360 s without faults (seed 80813, 8a47f9aa) went through three rules 
 | All but small work waits for the step | 9, 7, 8, 7, 6 | 37 | 1.59, 15.8 |
 
 Small queries were the same under all three. The order flatters the second rule, since today's always inherited the backlog of the third, and three epochs ended for slow servers.
-So this is a lead and no proof. It is the first thing to try again, with two rules and longer periods. The rule did not change, because it was made to end the starving of long queries, and there was no time to test that anew.
+So this was a lead and no proof. A second trial refuted it: the two rules made 63 and 65 steps. The rule did not change.

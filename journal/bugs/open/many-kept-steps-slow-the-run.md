@@ -10,4 +10,6 @@ It is then taken for very slow, and the new epoch costs more than waiting would 
 
 **What is mended.** [Tables of IDs](../../decisions/tables-of-ids.md) no longer push each other out. That was not enough.
 
-**The tests.** None shows it, since it needs the 80 machines. `bench/working_day.py --long` plays it.
+[A day on 40 machines](../../trials/why-a-long-day-collapses.md) has since found the mechanisms, and shows that two kept steps suffice: faults and researchers together leave two fifths of the calm pace.
+
+**The tests.** `tests/known_issues/test_costly_faults_and_readers.py` shows one mechanism, on request: a fault discards a step that every server had finished. `bench/working_day.py --long` plays the whole day.
