@@ -730,7 +730,8 @@ The test now also waits for that second line. It still asks once, and still dema
 
 `Model`'s test of the newest version expects 6 in place of 5, and now also checks that the defaults of release 0.8 give 5. The test of senseless parameters asks for version 7 in place of 6. Both keep their assertions.
 
-Review: pending
+**As strict.** Both tests follow the new version with the same assertions, and the digest of version 5 is unchanged. This verdict is by a model that did not write the change, and it ran nothing.
+
 ## Tests of the network no longer depend on the kernel's timing
 
 [The bug's entry](bugs/closed/network-tests-failed-by-chance.md) has the causes. No limit or number of ticks has changed.
@@ -740,7 +741,7 @@ Review: pending
 - `AreNotOpenedOnAShortPath` passed for any round trip where BBR is the default. It now uses the rule for ordinary TCP, and the new `AreOpenedOnALongPath` shows that the round trip decides.
 - Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
 
-Review: pending.
+**Justified.** The old tests mixed a virtual clock with the kernel's real one, and their limits and ticks are the same, while two new cases check a lost packet and a long path. These two files no longer exercise the kernel's own round trips and retransmissions. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## Tests that follow physics version 13
 
@@ -750,19 +751,31 @@ Review: pending.
 - `test_a_new_run_gets_the_newest_version_unless_it_asks_for_another` demanded that a new small run has the bits of version 10. It now demands those of version 13, and that version 12 has those of version 10.
 - `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, in the commit of the product's change. The others are as they were.
 - The recorded counts rise. The work of a step goes from 257 to 381, where release 0.8 had 357. A small pool's bytes go from 25.5 to 28.9 a particle, where release 0.8 had 25.7. That is the price of the accuracy.
+
+**Justified.** The known answer of version 12 is again that of release 0.8, and the test of a new run's version keeps every older comparison. The recorded work rises by 48% and the bytes by 13%, which is 7% and 12% above release 0.8, but these counts record a cost that mends missed limits of accuracy, and their margin of 3% stays.
+No test holds a digest of a large run of version 13 yet, so its release must add one. This verdict is by a model that did not write the change. It ran the program of release 0.8 once, which gave the new digest of version 12.
+
 ## The dying server of `test_an_answer_that_breaks_off_is_not_joined_to_the_next` also gives the current status
 
 `query` now asks for `/v1/status?current=1` first, to settle its run. The stand-in cut off every answer but that to the bare `/v1/status`, so the command left it before its query, and rightly succeeded elsewhere.
-It now answers both forms, and cuts off the query's answer as before. The assertions are unchanged. Review: pending
+It now answers both forms, and cuts off the query's answer as before. The assertions are unchanged.
+
+**As strict.** The stand-in still cuts off the query's answer, and the command must still fail and leave no file. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The simulator's referee opens a series' rows with their generation
 
 The checksums of rows now have the release beside the order, so `series_clients.cpp` found no row in any file. It now opens them with `generation_of` the state, as it did with the order.
-It still demands two whole copies, of that very order. Review: pending
+It still demands two whole copies, of that very order.
+
+**As strict.** The referee opens the rows with the key that the product now writes, and still demands two whole copies. This verdict is by a model that did not write the change, and it ran nothing.
+
 ## The query service's tests shared a scratch folder
 
 `LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.
 Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
+
+**As strict.** Only the folder differs, and sharing it was a fault of the fixture. This verdict is by a model that did not write the change, and it ran nothing.
+
 ## The catalogue of snapshots, and `leave --dir`
 
 - `SnapshotCensus.AnUncountedSnapshotOfOneRunHidesNoLossOfADeletedOnes` went with the census, which only counted snapshots. The catalogue names each one, so no other run's can hide it. `snapshot_verdict_test.cpp` requires the loss of some or all files to be reported in five states of a run.
@@ -770,4 +783,21 @@ Each process now has a folder of its own, and 200 runs passed. No assertion has 
 - The tests of one copy after `leave --dir`, and of a submitter's recovered run, have moved from `known_issues` to `cluster`. They make the same assertions, which must now hold.
 - With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
 
-Review: pending.
+**Stricter.** Two expected failures must now hold, the simulator gains a phase after all its old ones, and `--restart` keeps the scene of a stopped server whose copies have not been made. The census's one test went with its code, and the new tests demand more of a loss. This verdict is by a model that did not write the change, and it ran nothing.
+
+## The benchmark of catalogues has a reference of its own
+
+`bench/catalogue_accuracy.py` no longer takes captured debris from the catalogue that it judges (35271b11). It also counts foreign members, changed IDs and false groups, and the host cannot pass for a satellite.
+
+**Stricter,** since a wrong capture can now show, and the 5% and the 100 particles stay. But the figures in [the guide](../docs/concepts/validation.md#stripped-satellites) are older than this reference, and need to be measured again. This verdict is by a model that did not write the change, and it ran nothing.
+
+## Further changes after 1309a45c that had no entry
+
+- P297 promises `missing_well` again, with a test (c9add3a4), and P46 lost its exception for edited branches (b01a7464). **Stricter.**
+- `ANewRunNeedsAVersionThatEveryServerHas` calls `lack_of_physics` with the same cases (0ab0cb75). The fixtures of the cells' codec (ab0298b4, e5f1a30c) and of the overlay (2ee21f17) follow their interfaces. **As strict,** but they share their commits with the product's code, against the rule.
+- The fixture of the step runner demands a seal on every record (f16913d4), and the tests of upgrades gain release 0.8 (8190d667). **Stricter.** Without a build of 0.8, the tests that need a build of 0.6 or 0.7 are now skipped too.
+- Four tests that no release has had were recast soon after they were written. That of a branch's energies compares them by the known factor of two (8b55a065). That of the rows of release 0.6 takes the longest file (8b55a065), that of a replacement on full disks uses a run that fails (72f679f6), and that of rows which cannot be computed again uses a group that only release 0.6 has (d94f18d5). **As strict,** since each still demands the same outcome.
+
+Two new tests are weaker than they look. The expected failure in `test_pause_that_a_clock_hides.py` accepts both outcomes, so its assertion cannot fail it. The test that a smooth galaxy is one group also accepts no group at all.
+
+These verdicts are by a model that did not write the changes, and it ran nothing for them. It read the diffs from 1309a45c to 651ca1ac, apart from the tests of the two features that b01a7464 removed.
