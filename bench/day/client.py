@@ -38,7 +38,8 @@ def prepare(program, plan, folder):
 class CommitRecorder:
     """While it is entered, writes each commit to a file, with the time at which a server first showed it."""
 
-    def __init__(self, pool, path):
+    def __init__(self, pool, run, path):
+        self._history = f"runs/{run}/history"  # The default run is another until this one has a step.
         self.newest = -1
         self.disagreements = []
         self._pool = pool
@@ -63,7 +64,7 @@ class CommitRecorder:
         next_step = 0
         while not self._file.closed:
             try:
-                history = connection.json("history", {"from": next_step, "wait": 2}, patience_s=0, timeout_s=4)
+                history = connection.json(self._history, {"from": next_step, "wait": 2}, patience_s=0, timeout_s=4)
             except PoolError:
                 time.sleep(0.2)
                 continue
@@ -142,9 +143,9 @@ def play(options, starts_day, around_day=contextlib.nullcontext()):
 def _run_day(options, plan, pool, answers, starts_day, around_day):
     if plan.is_long:
         long_day.submit_second_run(pool, plan)
-    pool.command("submit", "--pool", pool.folder, "--ic", plan.model, "--keep-every", plan.keep_every,
-                 *(long_day.snapshot_flags(plan) if plan.is_long else []))
-    with CommitRecorder(pool, options.logs / "commits.jsonl") as recorder:
+    added = pool.command("submit", "--pool", pool.folder, "--ic", plan.model, "--keep-every", plan.keep_every, "--json",
+                         *(long_day.snapshot_flags(plan) if plan.is_long else []))
+    with CommitRecorder(pool, json.loads(added)["id"], options.logs / "commits.jsonl") as recorder:
         wait_until(lambda: recorder.newest >= plan.warm_up_steps, f"step {plan.warm_up_steps}")
         load = Load(pool, plan.seed, plan.researchers, plan.load, plan.is_busy) if plan.researchers else None
         watch = plan.is_long and long_day.Watch(pool, options.logs / "watch.jsonl", recorder.newest)
