@@ -146,9 +146,9 @@ BUGS = {
         ("cluster/repair/repair_plan.cpp", "rest.labs.size() >= labs", "true"),
     ],
     "loss-without-an-alert": [
-        ("cluster/repair/lost_steps.cpp", "if (!loss.steps.empty()) report.alerts", "if (loss.steps.size() + 1 == 0) report.alerts"),
+        ("cluster/repair/lost_steps.cpp", "report.alerts[id] = describe(", "if (loss.steps.size() + 1 == 0) report.alerts[id] = describe("),
     ],
-    "lost-steps-not-restored": [("cluster/repair/lost_steps.cpp", "has_waited || is_certain(loss, step)", "has_waited && step + 1 == step")],
+    "lost-steps-not-restored": [("cluster/repair/lost_steps.cpp", "has_waited || was_let_go || is_certain(loss, step)", "((has_waited || was_let_go) && step + 1 == step)")],
     "restored-steps-not-stored": [("cluster/repair/repair_goals.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
     "restoring-never-ends": [("cluster/repair/replay_review.cpp", "found->second < 2)", "found->second < 200)")],
     "absent-servers-called-empty": [("cluster/repair/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
