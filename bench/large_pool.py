@@ -40,7 +40,7 @@ def read_commits(path: Path) -> list[Commit]:
 
 def record(pool: Pool, options: argparse.Namespace) -> bool:
     deadline = time.monotonic() + options.seconds
-    with CommitRecorder(pool, options.file) as recorder:
+    with CommitRecorder(pool, Connection(pool).json("status")["run"]["id"], options.file) as recorder:
         while recorder.newest < options.steps and time.monotonic() < deadline:
             time.sleep(0.2)
     commits = read_commits(options.file)

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -26,6 +27,12 @@ constexpr uint64_t kMostProbedBytes = 2ULL << 30;  // Four times the largest res
 constexpr int kBisectionsOfQuota = 6;
 
 constexpr uint64_t kCapacityOverEmptyPart = 10;  // Cache files leave that part empty.
+
+// A larger one would end the process.
+uint64_t largest_file() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
+}
 
 bool is_full() { return errno == ENOSPC || errno == EDQUOT; }
 
@@ -307,7 +314,7 @@ void PosixDisk::meet_quota(uint64_t unwritten_bytes) {
 // folder grows, this makes sure that it could grow as much again. A known quota is tried now and then, since it may
 // have been raised. A probe may take all that is left, so no write goes on meanwhile.
 void PosixDisk::probe_quota(uint64_t free_in_file_system) {
-  const uint64_t occupied = occupied_bytes(), ahead = std::min(occupied, kMostProbedBytes);
+  const uint64_t occupied = occupied_bytes(), ahead = std::min({occupied, kMostProbedBytes, largest_file()});
   const bool is_known = quota_bytes_ != UINT64_MAX;
   const bool is_due = is_known
                           ? std::chrono::steady_clock::now() >= next_probe_.load()

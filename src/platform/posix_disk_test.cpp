@@ -1,5 +1,7 @@
 #include "platform/posix_disk.h"
 
+#include <sys/resource.h>
+
 #include "env/page_cache.h"
 #include "platform/test_bed.h"
 #include "store/journal.h"
@@ -24,6 +26,19 @@ TEST(PosixDisk, ReadsBackAnyRangeOfPaddedAppends) {
   EXPECT_EQ(disk.read("f", *disk.size("f") - 5, SIZE_MAX).size(), 5);
   EXPECT_EQ(disk.read("missing", 0, 10), "");
   EXPECT_EQ(disk.list(), std::vector<std::string>{"f"});
+}
+
+TEST(PosixDisk, ProbesForAQuotaWithinTheLimitOnAFilesSize) {
+  const TestBed scratch;
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit lowered{PosixDisk::kSpareBytes, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &lowered), 0);
+  PosixDisk disk(scratch.folder);
+  disk.count_as_used(3 * PosixDisk::kSpareBytes);
+  disk.keep_spare_room();
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_EQ(disk.list(), std::vector<std::string>{"spare-room"});
 }
 
 TEST(PosixDisk, KeepsSpareRoomForASecondCopyOfTheJournal) {
