@@ -363,7 +363,7 @@ class Servers:
             raise Unavailable(f"cannot reach {url}: {why}") from None
         return why
 
-    def _move_on(self, failed: str, to_known_way: bool) -> None:
+    def _move_on(self, failed: str, to_known_way: bool = False) -> None:
         with self._lock:
             if self._urls[0] != failed:
                 return
