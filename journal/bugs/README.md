@@ -405,6 +405,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [The mark of false energies hid a doubt about later steps](closed/false-energies-hid-a-doubt.md)
 - [A branch's history had one step in its parent's units](closed/history-kept-the-parents-units.md)
 - [Series that followed a run shut every other token out](closed/live-series-shut-others-out.md)
 - [One silent server stalled all series, and their keepers held up its removal](closed/silent-server-stalled-series.md)

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import numpy as np
 
 from .answers import Answer
-from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
+from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable, warn_of_doubt
 from .files import whole_file
 from .series import Series, order_series
 from .servers import RunRoutes, Servers, parse_address
@@ -21,6 +21,7 @@ from .units import DIMENSIONS, NUMBER, Units
 
 PROGRESS_EVERY_S = 1
 ENDED = "finished", "stopped", "failed"
+STANDINGS = "wrong", "false_energies", "in_doubt", "unconfirmed"
 # Columns of the history: the name here, and the name in a commit.
 HISTORY = {"step": "step", "time": "time", "kinetic_energy": "kinetic", "potential_energy": "potential",
            "energy": "energy", "energy_scale": "energy_scale", "momentum": "momentum",
@@ -124,7 +125,10 @@ class Run(Step):
     def provenance(self, every=None):
         """The run's record that can be cited, as a dict: its start, its physics and its digests. Saved as JSON, it is
         what `driftwell verify` reads."""
-        return self._get("record", every=every)
+        record = self._get("record", every=every)
+        for standing in filter(record.get, STANDINGS):
+            warn_of_doubt(record[standing]["why"])
+        return record
 
     def status(self):
         """The newest step, the run's settings, whom it waits for, and every server, as a dict."""

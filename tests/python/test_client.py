@@ -340,3 +340,9 @@ def test_names_of_units_mean_what_they_should(length, mass, velocity):
     for dimensions in set(units.DIMENSIONS.values()):
         named = (1 * unyt.Unit(units.Units(length, mass, velocity).name(dimensions))).in_cgs().value
         assert named == pytest.approx(length**dimensions[0] * mass**dimensions[1] * velocity**dimensions[2], 1e-3, 0)
+
+
+def test_the_record_of_a_run_that_is_not_sound_gives_a_warning():
+    with scripted(json_answer({"in_doubt": {"why": "Steps 3 to 5 are in doubt."}})) as (run, _):
+        with pytest.warns(driftwell.DoubtWarning, match="3 to 5"):
+            run.provenance()

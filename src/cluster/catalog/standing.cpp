@@ -62,7 +62,10 @@ pb::Standing standing_of_own_work(const Doubts& doubts, Step first, Step last) {
                     "Step {} is wrong, and so is every later step: two recomputations agree on other particles.",
                     *doubts.first_wrong);
   }
-  if (is_reached(doubts.false_energies) && first.value <= doubts.false_energies.last) {
+  // That mark says that the particles are right, so it must not hide a doubt about other steps than its own.
+  const bool has_other_steps = first.value < doubts.false_energies.first || last.value > doubts.false_energies.last;
+  const bool would_hide_doubt = has_other_steps && (is_reached(doubts.in_doubt) || is_reached(doubts.unconfirmed));
+  if (is_reached(doubts.false_energies) && first.value <= doubts.false_energies.last && !would_hide_doubt) {
     return standing(pb::Standing::FALSE_ENERGIES,
                     "Steps {} to {} have the right particles, but their recorded energies or momenta are false.",
                     doubts.false_energies.first, doubts.false_energies.last);
