@@ -20,6 +20,7 @@
 #include "cli/suite.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/retention/admission.h"
 #include "cluster/retention/storage_params.h"
 #include "formats/unit_choice.h"
 #include "query/records.h"
@@ -100,6 +101,21 @@ struct AddedRun {
   std::vector<std::string> notes;  // About its input.
 };
 
+// Every run waits for its second machine, but with more copies it would go on with fewer than were asked for.
+void check_machines_for_copies(RemotePool& pool, const pb::Run& settings) {
+  if (settings.copies() <= 2) return;
+  std::set<std::string> machines;
+  for (const pb::ClusterConfig config = pool.config_about(0); const pb::MemberEntry& member : config.members()) {
+    if (!member.server().is_guest()) machines.insert(member.server().machine());
+  }
+  if (machines.size() < settings.copies()) {
+    throw InputError(
+        "{} copies need as many machines, and the pool's permanent members have {}: lower --copies, or first add "
+        "servers",
+        settings.copies(), machines.size());
+  }
+}
+
 // Puts the particles on the servers, unless they come from a model.
 pb::Run start_from(RemotePool& pool, const InitialConditions& ic, pb::Run run, const Options& options) {
   pool.choose_id(run);
@@ -118,6 +134,7 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   pb::Run settings = branch_settings(*parent, step);
   options.run.apply(settings);
   settings.set_share(options.share.value_or(0));
+  check_machines_for_copies(pool, settings);
   settings.clear_suite();
   settings.clear_submitter();
   settings.set_replaces(makes_room);
@@ -217,6 +234,7 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
     settings.set_share(options.share.value_or(0));
     settings.set_suite(options.suite);
     settings.set_replaces(makes_room);
+    check_machines_for_copies(pool, settings);
     const InitialConditions ic = options.physics.resolve();
     run = start_from(pool, ic, with_end(describe_run(ic, settings), options), options);
     notes = ic.notes;
@@ -232,6 +250,23 @@ AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replace
   }
   spdlog::info("{}", send(pool, command));
   return {run.id(), notes};
+}
+
+// The runs that `old` has replaced go once it has been replaced itself, unless the new run cannot do without their
+// room.
+AddedRun replace_run(RemotePool& pool, const RunList& runs, const ListedRun& old, const Options& options) {
+  const std::vector<RunId> superseded = runs_superseded_by(pool, old);
+  std::optional<AddedRun> run;
+  try {
+    run = add_run(pool, runs, &old, 0, options);
+  } catch (const InputError& refusal) {
+    if (superseded.empty() || std::string_view(refusal.what()).find(kOfDiskSpace) == std::string_view::npos) throw;
+    spdlog::warn("the new run needs the room of the run that {} has replaced, which then cannot come back", old.name);
+  }
+  const bool may_delete = !run || (!superseded.empty() && await_replacement(pool, old.id, run->id));
+  if (!run) run = add_run(pool, runs, &old, old.id, options);
+  if (may_delete) delete_superseded_runs(pool, superseded, old.id);
+  return *run;
 }
 
 void print_added(const AddedRun& run, const std::string& name) {
@@ -289,10 +324,8 @@ void submit(const Options& options) {
   const bool replaces = options.replace && !(runs.at_stage("").empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
-  // The runs that the replaced one had replaced go only once the pool has accepted the new one.
-  const std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
-  const AddedRun run = add_run(pool, runs, replaced, superseded.empty() ? 0 : replaced->id, options);
-  if (replaced) delete_superseded_runs(pool, superseded, replaced->id);
+  const AddedRun run =
+      replaced ? replace_run(pool, runs, *replaced, options) : add_run(pool, runs, nullptr, 0, options);
 
   const RunList after = pool.runs();
   if (const ListedRun* ahead = after.ahead_of(run.id); ahead && (!replaced || ahead->id != replaced->id)) {

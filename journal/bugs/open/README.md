@@ -9,6 +9,8 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Some faulty inputs equal valid ones, and are accepted (open)](inputs-with-two-meanings.md)
 - [Several small companions share the least of their softenings (open)](small-companions-share-a-softening.md)
 - [A satellite can heat itself with too long a step, and no figure shows it (open)](satellite-heats-itself-unseen.md)
+- [A flipped bit in a force is committed (open)](flipped-force-is-committed.md)
+- [On full disks, `--replace` deletes an older replaced run before the new one has a step (open)](replacement-on-full-disks-deletes-early.md)
 - [The digest is not cryptographic (open)](digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](far-commit-hides-kept-steps.md)
@@ -24,8 +26,6 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Rows that release 0.6 wrote can be swapped unnoticed](rows-of-0-6-name-no-series.md)
 - [Series with long lists of IDs are refused within a token's limits](series-with-long-lists.md)
 - [A late release that names no pin ends a newer one](late-release-without-a-number.md)
-- [`leave --dir` leaves only one copy of an old step behind (open)](local-leave-makes-one-copy.md)
-- [A submitter who brings back a replaced run raises an alert for the whole pool (open)](submitters-recovered-run-raises-an-alert.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](more-harm-outlasts-a-revocation.md)
@@ -43,8 +43,6 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Smaller holes in trust (open)](smaller-holes-in-trust.md)
 - [A run kept at most 1,000 steps, whatever the disks held](thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](small-runs-pass-their-cores.md)
-- [Snapshot files that a leader's crash has left can make `remove` refuse](left-over-snapshot-blocks-a-removal.md)
-- [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](receipts-are-not-handed-over.md)
 - [The first `submit` can replace a server's certificate, so that an open page finds no server](first-submit-changes-the-certificate.md)
 - [`submit` can be refused after a resting server's `--disk` has been raised](old-size-of-a-resting-disk.md)
 - [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)

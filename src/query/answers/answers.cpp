@@ -82,6 +82,7 @@ Room::FirstScan Room::allow_first_scan(const Asker& asker) {
 
 std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> arrays) {
   const Units units = reader.units();
+  if (reader.missing_well()) arrays.push_back(make_scalar("missing_well", *reader.missing_well()));
   arrays.push_back(make_scalar("step", reader.step().value));
   arrays.push_back(make_scalar("time", reader.time()));
   arrays.push_back(make_scalar("unit_length_cm", units.length_cm));
@@ -102,6 +103,7 @@ SnapshotOptions snapshot_options(const StepReader& reader) {
   return {.physics = reader.physics(),
           .units = reader.units(),
           .box_size = box_size_of(reader.run()),
+          .last_galaxy = last_galaxy_of(reader.run()),
           .step = reader.step(),
           .time = reader.time(),
           .doubt = snapshot_mark(reader.standing()),

@@ -8,6 +8,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/survey.h"
 #include "query/groups/measurer.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -87,7 +88,9 @@ std::optional<Measurement> choose_family(Sampler& sampler, Measurer& measurer, S
 }
 
 Bound find_bound(Sampler& sampler, std::span<const IdRange> named, uint64_t count) {
-  SourceList sources = find_sources(sampler, Labels(named, galaxies_among(sampler.whole().particles.id)), kMaxPeaks);
+  const std::vector<uint64_t> galaxies =
+      galaxies_among(sampler.whole().particles.id, last_galaxy_of(sampler.reader().run()));
+  SourceList sources = find_sources(sampler, Labels(named, galaxies), kMaxPeaks);
   Measurer measurer(sampler, sampler, sources);
   std::vector<System> systems;
   std::optional<Measurement> family = choose_family(sampler, measurer, sources, systems);
@@ -108,7 +111,9 @@ Bound find_bound(Sampler& sampler, std::span<const IdRange> named, uint64_t coun
   const size_t source = sources.source_of(members.particles.id[nearest - bodies.begin()], *nearest);
   const Sample own = members.where(measurer.come_from(members.particles, {source}));
   const bool is_a_system = own.size() >= kFewestInASystem && mass_of(own.particles) > 0;
-  bound.middle = measurer.locate(source, is_a_system ? own : members, bound.remnant.nucleus).middle;
+  family->own_source = source;
+  if (is_a_system) family->sources = {source};
+  bound.middle = measurer.locate(*family, is_a_system ? own : members, bound.remnant.nucleus).middle;
   return bound;
 }
 
