@@ -89,3 +89,14 @@ We ended the run at 307e7068 unfinished. It had [takes and leases](../decisions/
 
 At 87ae378f, a pool of four servers ran under every kind of client through seven faults, once with the thread sanitizer (708 s) and once with the address sanitizer (439 s). Neither made a report.
 The unit tests of 19 modules also passed with the thread sanitizer. We ended those of `gravity`, unfinished, after 31 minutes on a crowded machine. The unit tests were not run with the address sanitizer.
+
+## The work on release 0.9
+
+The full tests of 651ca1ac failed in five places. Four were not chance, and showed where one change had met another.
+
+| Test | Cause | Mend |
+|---|---|---|
+| `planted_bugs_fit_the_source` | The review of lost steps had changed two lines that planted bugs edit | The bugs edit the new lines |
+| `test_the_python_package_does_not_fall_back_on_a_server_that_has_left` | A method had gained an argument | It has a default |
+| Two cases of `test_groups.py` | Physics version 13 gave their scenes other bits, and `groups` was then 5.1% and 7% heavier than the reference | See the entries on systems |
+| `test_a_long_day_has_a_second_run_and_a_series_and_reports_what_servers_hold` | A race in the benchmark: its recorder asked for the default run, which was still the second one | The recorder names its run |

@@ -34,7 +34,7 @@ TEST(PosixDisk, ProbesForAQuotaWithinTheLimitOnAFilesSize) {
   ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
   const rlimit lowered{PosixDisk::kSpareBytes, usual.rlim_max};
   ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &lowered), 0);
-  PosixDisk disk(scratch.folder);
+  PosixDisk disk(scratch.folder / "store");
   disk.count_as_used(3 * PosixDisk::kSpareBytes);
   disk.keep_spare_room();
   ::setrlimit(RLIMIT_FSIZE, &usual);

@@ -12,4 +12,4 @@ It is then taken for very slow, and the new epoch costs more than waiting would 
 
 [A day on 40 machines](../../trials/why-a-long-day-collapses.md) has since found the mechanisms, and shows that two kept steps suffice: faults and researchers together leave two fifths of the calm pace.
 
-**The tests.** `tests/known_issues/test_costly_faults_and_readers.py` shows one mechanism, on request: a fault discards a step that every server had finished. `bench/working_day.py --long` plays the whole day.
+**The tests.** `tests/known_issues/test_finished_step_is_repeated.py` shows one mechanism, on request: a fault discards a step that every server had finished. `bench/working_day.py --long` plays the whole day.

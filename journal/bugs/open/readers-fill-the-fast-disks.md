@@ -8,4 +8,4 @@
 
 **What is proposed.** One rule for each disk, by which readers yield before a server loses its work. Nothing has been tried yet.
 
-**The test.** `tests/known_issues/test_costly_faults_and_readers.py`, on request.
+**The test.** None shows it yet. A smaller case, with four servers of unequal threads and eight readers, filled no disk in three minutes.
