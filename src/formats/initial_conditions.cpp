@@ -410,6 +410,9 @@ Physics physics_for_default_step(const Model& model, const PhysicsChoices& choic
   return settle_physics(choices, whole, types);
 }
 
+// Before this version, a galaxy's file was rounded to a grid that suited the file's own version and potentials.
+constexpr uint32_t kFirstVersionWithOnePhysicsForFiles = 13;
+
 // Each file is checked as if it were the whole input. The particles of all the galaxies then count as one file.
 InitialConditions open_encounter_with_files(const std::string& ic, const ModelInUnits& model, PhysicsChoices choices) {
   if (!choices.softening || !choices.dt)
@@ -417,7 +420,12 @@ InitialConditions open_encounter_with_files(const std::string& ic, const ModelIn
   const Physics of_text = physics_named_in(model.text);
   choices.G = choices.G.value_or(of_text.G);
   const bool has_chosen_potentials = choices.external || KeyValues("model", model.text).has("external");
-  choices.external = choices.external.value_or(of_text.external);
+  if (!choices.external && !of_text.external.empty()) choices.external = of_text.external;
+  if (const uint32_t version = choices.version.value_or(kPhysicsVersion);
+      version >= kFirstVersionWithOnePhysicsForFiles) {
+    choices.version = version;
+    choices.external = choices.external.value_or(ExternalPotentials());
+  }
   std::vector<std::string> notes = model.notes;
   const auto open_galaxy = [&](const std::string& file) {
     const auto converted = std::make_shared<ConvertedSnapshot>(file, model, choices, notes);

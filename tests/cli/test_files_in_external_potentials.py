@@ -72,3 +72,10 @@ def test_physics_version_12_has_the_particles_of_release_0_8(evolve):
     model = "encounter:1.n=500,1.halo_mass=0,2.n=100,2.mass_factor=0.02,2.pericentre=20,2.orbit_node=30"
     result = evolve(model, 1, "--external", HALO, "--physics-version", 12)
     assert result.digests[1] == "0c2eeb1058ce560bbe89a2910ee72529"
+
+
+def test_a_file_from_a_run_in_potentials_keeps_the_bits_of_release_0_8(evolve):
+    disc = evolve("galaxy:n=500,halo_mass=0", 0, "--external", HALO, "--physics-version", 12).path
+    model = f"encounter:n=300,2.file={disc}"
+    assert evolve(model, 0, *STEP, "--physics-version", 12).digests == ["5dcc95e50888d27234f517755752f4ca"]
+    assert "is kept" not in evolve(model, 0, *STEP).stderr

@@ -99,6 +99,7 @@ def test_a_title_is_one_cell(ask, step, title):
 @pytest.mark.parametrize("query, contents", [
     ("field", "8,,\n9,,\n10,,"), ("field", "8;;\n9;;\n10;;"), ("field", "8\t\t\n9\t\t\n10\t\t"),
     ("field", "\t8\n\t9\n\t10"), ("field", '8,"",""\n9,"",""\n10,"",""'), ("field", "1,,2,3"),
+    ("field", '8\t""\t""\n9\t""\t""\n10\t""\t""'),
     ("field", "[[1,2,3],[4,,5,6]]"), ("sums", f"{A},\n,{B}")])
 def test_an_empty_cell_shifts_no_value(ask, query, contents):
     assert all("empty" in message for message in ask(query, contents))

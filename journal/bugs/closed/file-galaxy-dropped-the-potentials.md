@@ -8,5 +8,6 @@
 
 **The fix.** Both `G` and the potentials are read from the text, by the function that the model itself uses, before any file is opened. The softening and the time step, which are the text's other defaults, must be given as flags there anyway.
 A galaxy's file that comes from a run in potentials gets a note if the encounter names none. There is no cost.
+A second tester found that this first changed the rounding of such a file under physics version 12 too. That version has its bits back.
 
 **The test.** `tests/cli/test_files_in_external_potentials.py`.

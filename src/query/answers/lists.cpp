@@ -134,7 +134,10 @@ class ListReader {
   void end_cell() { follows_empty_cell_ |= !std::exchange(has_value_, false); }
 
   void take_word(std::string_view word) {
-    if (word.empty()) return;
+    if (word.empty()) {
+      follows_empty_cell_ = ends_with_empty_cell_ = true;
+      return;
+    }
     if (follows_empty_cell_) throw HttpError(400, "'{:.40}' follows an empty cell; {}", word, columns_.advice);
     has_value_ = true;
     const bool may_be_title = rows_ == 0 && titles_ == length_ && length_ < columns_.count;
