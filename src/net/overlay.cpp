@@ -48,6 +48,7 @@ Overlay::Overlay(Clock& clock, Network& network, OverlayOptions options)
   }
   network_.on_hangup([this](ServerId peer) {
     if (is_reached_only_through_others(peer)) return;
+    if (const auto link = links_.find(peer); link != links_.end()) link->second.refused = clock_.now();
     health_.take_hangup(peer);
     for (const auto& handler : hangup_handlers_) handler(peer);
   });
@@ -292,7 +293,9 @@ bool Overlay::is_closed(ServerId server) const { return is_broken(server) && lin
 bool Overlay::is_reached_only_through_others(ServerId server) const {
   const auto link = links_.find(server);
   const bool has_worked = link != links_.end() && link->second.heard != Instant{};
-  return detours_.contains(server) || (!has_worked && has_return_route(server));
+  const bool has_outlived_a_refusal =
+      has_worked && link->second.refused > link->second.heard && health_.last_answer(server) > link->second.refused;
+  return detours_.contains(server) || ((!has_worked || has_outlived_a_refusal) && has_return_route(server));
 }
 
 std::vector<ServerId> Overlay::broken_links(Duration silence) const {

@@ -143,6 +143,7 @@ class Overlay {
   struct Link {
     Instant used{};
     Instant heard{};
+    Instant refused{};  // When a refusal was last believed.
     Instant probed{};
     std::optional<Instant> unanswered_since;
     // The last question with SendOptions::dial, and the first in a row of them since the link was heard.

@@ -125,6 +125,22 @@ TEST(Overlay, ARefusedCallEndsOnlyAPeerThatIsNotReachedThroughOthers) {
   EXPECT_FALSE(pool[1].overlay.health().is_suspect(3));
 }
 
+TEST(Overlay, APeerThatAnswersAfterARefusalIsNotEndedByTheNext) {
+  TestPool pool({1, 1, 1});
+  pool.run(2s);
+  pool.cut(1, 3);
+  size_t hangups = 0;
+  pool[1].overlay.on_hangup([&](ServerId) { ++hangups; });
+  pool.run(10ms);
+  pool.refuse_call(1, 3);
+  send_datagram(pool, 1, 3, share("x"), {.first_hop = 2});
+  pool.run(10ms);
+  send_datagram(pool, 3, 1, share("y"), {.first_hop = 2});
+  pool.run(10ms);
+  pool.refuse_call(1, 3);
+  EXPECT_EQ(hangups, 1U);
+}
+
 TEST(Overlay, LabsThatCannotCallEachOtherKeepDetoursAndReportNoFault) {
   for (const size_t count : {5, 10}) {  // One group, and ten.
     TestPool pool(labs(count, count));

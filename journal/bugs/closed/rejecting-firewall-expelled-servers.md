@@ -6,7 +6,7 @@
 
 **The cause.** A refused call counted as proof that the peer's process was gone, even while that peer was heard through others.
 
-**The fix.** The overlay ignores a refusal from a peer that has a detour, or that is heard although no direct link to it has worked. We did not ask for an earlier answered call instead, since the end of a link that did not dial it would then notice no crash.
+**The fix.** The overlay ignores a refusal from a peer that has a detour, or that is heard although no direct link to it has worked. A second tester showed that a firewall which is raised later still expelled servers for good. So a peer that has answered since a refusal, and not directly, is believed alive too; the first refusal still ends an epoch. We did not ask for an earlier answered call instead, since the end of a link that did not dial it would then notice no crash.
 
 **Its cost.** The crash of a server that is reached only through others is found by its silence, after one timeout.
 

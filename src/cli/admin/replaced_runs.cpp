@@ -18,7 +18,7 @@ bool has_own_step(RemotePool& pool, const ListedRun& run) {
 
 }  // namespace
 
-bool await_replacement(RemotePool& pool, RunId run, RunId replacement) {
+bool await_replacement(RemotePool& pool, RunId run, RunId replacement) try {
   constexpr std::chrono::seconds kLongestWait(30);
   constexpr std::chrono::milliseconds kLookEvery(100);
   const auto deadline = std::chrono::steady_clock::now() + kLongestWait;
@@ -33,6 +33,9 @@ bool await_replacement(RemotePool& pool, RunId run, RunId replacement) {
       return false;
     if (!listed->is_under_way() && !has_own_step(pool, *listed)) return false;
   }
+} catch (const Error& error) {
+  spdlog::debug("the replacement was not seen: {}", error.what());
+  return false;
 }
 
 bool can_be_read(RemotePool& pool, RunId run, Step step) {
