@@ -121,6 +121,7 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
   std::vector<std::string> alerts;
   for (const pb::Alert& alert : config.alerts()) {
     const pb::Run* run = is_about_a_runs_wishes(alert) ? find_run(config, alert.run()) : nullptr;
+    if (run && run->has_replay()) run = find_run(config, run->replay().run());
     const bool is_submitters = run && !run->submitter().empty() && run->id() != selected;
     if (!is_submitters && alert.key() != thinning_alert(alert.run())) alerts.push_back(alert.text());
   }

@@ -45,6 +45,25 @@ std::vector<const pb::Run*> queue_of_shared_runs(const pb::ClusterConfig& config
   return queue;
 }
 
+// They take no place in the queue, since no other run can make room for them. Notes in `choice` what they lack.
+std::set<RunId> replays_that_cannot_fit(const pb::ClusterConfig& config, const Histories& histories,
+                                        const std::function<std::string(uint64_t particles)>& lack_of_memory,
+                                        SideChoice& choice) {
+  std::set<RunId> replays;
+  std::map<RunId, std::string> lacks;  // By the run that is replayed.
+  for (const pb::Run& run : config.runs()) {
+    if (!run.has_replay() || !wants_steps(run, history_of(histories, run.id()))) continue;
+    const auto [lack, is_first] = lacks.try_emplace(run.replay().run());
+    if (is_first) lack->second = lack_of_memory(particles_of(config, histories, run));
+    if (lack->second.empty()) continue;
+    replays.insert(run.id());
+    if (!is_first) continue;
+    choice.too_large.insert(run.id());
+    choice.crowded_out[run.id()] = lack->second;
+  }
+  return replays;
+}
+
 }  // namespace
 
 size_t places_for_shared_runs(const pb::ClusterConfig& config) {
@@ -84,10 +103,11 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   std::vector<ClaimOnCores> claims;
   for (const RunId id : blocked) {
     const pb::Run* run = find_run(config, id);
-    if (run && can_work(config, histories, *run)) choice.shares[id] = run->share();
+    if (run && is_side_run(*run) && can_work(config, histories, *run)) choice.shares[id] = run->share();
   }
   // A run that cannot fit beside the active one takes no place.
-  const uint64_t active_particles = particles_of(config, histories, active_run(config));
+  const pb::Run& active = active_run(config);
+  const uint64_t active_particles = blocked.contains(active.id()) ? 0 : particles_of(config, histories, active);
   const size_t places = places_for_shared_runs(config);
   size_t shared = 0;
   for (const pb::Run* run : queue_of_shared_runs(config, histories)) {
@@ -99,7 +119,9 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
       choice.crowded_out[run->id()] = fmt::format("{} runs have a share of the pool, which is the most", shared);
     }
   }
-  std::ranges::copy(choose_replays(config, histories, blocked, kSideQueues - kMaxAdvancingReplays - shared),
+  std::set<RunId> left_out = replays_that_cannot_fit(config, histories, lack_of_memory, choice);
+  left_out.insert(blocked.begin(), blocked.end());
+  std::ranges::copy(choose_replays(config, histories, left_out, kSideQueues - kMaxAdvancingReplays - shared),
                     std::back_inserter(claims));
   // Memory goes to lost steps, to the operator's runs, to the other replays, and then to submitters' runs.
   std::ranges::stable_sort(claims, {}, [&](const ClaimOnCores& claim) {
@@ -112,7 +134,7 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   uint64_t particles = active_particles;
   for (const auto& [run, share, only_goes_on] : claims) {
     const uint64_t with_it = particles + particles_of(config, histories, *run);
-    choice.has_replay |= run->has_replay() && lack_of_memory(with_it - particles).empty();
+    choice.has_replay |= run->has_replay();
     if (const std::string lack = lack_of_memory(with_it); !lack.empty()) {
       choice.crowded_out[run->id()] =
           particles == 0 ? lack : "with the other runs, " + lack + ". Pause a run, or add servers";

@@ -22,12 +22,13 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId r
 struct SideChoice {
   std::map<RunId, double> shares;            // Of the side runs that should advance now.
   std::map<RunId, std::string> crowded_out;  // Those that should too, with what they lack.
+  std::set<RunId> too_large;                 // Among those, a replay of each run that does not even fit by itself.
   bool lacks_memory = false;
   bool has_replay = false;          // One that fits in the memory by itself has work,
   bool crowds_out_replays = false;  // but none fits beside the runs.
 };
 // `lack_of_memory` says why so many particles do not fit, or nothing. The `blocked` have found no step to start from.
-// They keep trying, but take nobody's place.
+// They keep trying, but take nobody's place. If the active run is among them, it takes nobody's memory.
 SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& histories, const std::set<RunId>& blocked,
                             const std::function<std::string(uint64_t particles)>& lack_of_memory,
                             bool replays_go_first = false);

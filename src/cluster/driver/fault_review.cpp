@@ -94,7 +94,8 @@ bool FaultReview::would_fit_without(RunId run, std::set<ServerId> servers) const
   const uint64_t beside = run == lead_.epoch()->run
                               ? 0
                               : particles_of(lead_.config(), metadata_.histories(), *find_run(lead_.config(), run));
-  return lack_of_memory(lead_.epoch()->recovery_point.particles + beside, lead_.participants(), servers).empty();
+  return lack_of_memory(lead_.epoch()->recovery_point.particles_in_memory() + beside, lead_.participants(), servers)
+      .empty();
 }
 
 void FaultReview::review_health() {

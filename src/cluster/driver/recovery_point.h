@@ -15,6 +15,8 @@ struct RecoveryPoint {
   uint64_t particles = 0;  // Of the run. It is 0 if the run is blocked whatever memory there is.
   bool lacks_memory = false;
   std::vector<pb::Commit> adopted;  // The uncommitted steps up to `found`. They are committed once that is stored.
+
+  uint64_t particles_in_memory() const { return steps ? particles : 0; }
 };
 
 // `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at

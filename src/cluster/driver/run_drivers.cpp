@@ -6,11 +6,6 @@
 #include "cluster/consensus/caps.h"
 
 namespace driftwell {
-namespace {
-
-// Thousands of runs may wait, and the configuration has room for few alerts.
-
-}  // namespace
 
 void RunDrivers::open_epoch(Participants present) {
   if (const RunId run = active_run(lead_.config()).id(); run != active_->id())
@@ -24,6 +19,7 @@ void RunDrivers::set_back(const Stint& stint, const Setback& setback) {
 
 SideChoice RunDrivers::choose() {
   std::set<RunId> blocked;
+  if (active_->id() != 0 && active_->is_blocked()) blocked.insert(active_->id());
   for (const auto& [id, driver] : sides_) {
     if (driver.is_blocked()) blocked.insert(id);
   }
@@ -65,10 +61,16 @@ void RunDrivers::review() {
     } else if (!run.has_suspended_at() && !stints.contains(id)) {
       find_run(replicator.amend(), id)->set_suspended_at(parts_.metadata.history(id).end().value);
     }
-    if (run.hidden()) continue;  // A replay needs no help: it borrows memory, or begins again from another step.
-    size_t& count = run.submitter().empty() ? waiting : waiting_of_submitters;
-    if (!why.empty() && ++count > caps.alerts_about_waiting_runs) why.clear();
-    replicator.set_alert(waiting_alert(id), why.empty() ? why : fmt::format("Run {} waits: {}", run.name(), why), id);
+    // Any other replay needs no help: it borrows memory, or begins again from another step.
+    const pb::Run* named = run.has_replay() ? find_run(lead_.config(), run.replay().run()) : &run;
+    if (!named || (run.hidden() && !choice.too_large.contains(id))) why.clear();
+    // Thousands of runs may wait, and the configuration has room for few alerts.
+    if (!why.empty() &&
+        ++(named->submitter().empty() ? waiting : waiting_of_submitters) > caps.alerts_about_waiting_runs)
+      why.clear();
+    if (!why.empty())
+      why = fmt::format("{} {} waits: {}", named == &run ? "Run" : "A replay of run", named->name(), why);
+    replicator.set_alert(waiting_alert(id), why, id);
   }
   const size_t unnamed = waiting - std::min(waiting, caps.alerts_about_waiting_runs);
   replicator.set_alert(waiting_alert(0), unnamed == 0 ? "" : fmt::format("{} more runs with a share wait.", unnamed));

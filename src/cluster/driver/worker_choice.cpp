@@ -252,7 +252,8 @@ void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) cons
   }
   if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), worker_set.copies)) return;
   const uint64_t beside = is_side_run(run) ? particles_of(lead_.config(), metadata_.histories(), run) : 0;
-  if (run.id() == 0 || !lack_of_memory(lead_.epoch()->recovery_point.particles + beside, rest, {}).empty()) return;
+  if (run.id() == 0 || !lack_of_memory(lead_.epoch()->recovery_point.particles_in_memory() + beside, rest, {}).empty())
+    return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
 }
 
@@ -267,7 +268,7 @@ std::string WorkerChoice::choose_panel(const pb::Run& run) {
     std::set<ServerId> others = ids_of(lead_.participants());
     for (const ServerId server : servers) others.erase(server);
     const uint64_t of_active_run =
-        lead_.epoch()->recovery_point.particles * servers.size() / lead_.participants().size();
+        lead_.epoch()->recovery_point.particles_in_memory() * servers.size() / lead_.participants().size();
     return lack_of_memory(particles + of_active_run, lead_.participants(), others).empty();
   };
   std::vector<ServerTraits> servers = worker_set(run).servers;

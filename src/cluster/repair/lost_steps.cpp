@@ -113,9 +113,14 @@ class Restorer {
   void begin_replays() {
     std::ranges::stable_sort(candidates_, {},
                              [](const Candidate& c) { return std::pair(-c.places, c.route.length()); });
+    std::set<const pb::Run*> without_a_place;
     for (const auto& [places, route, work] : candidates_) {
+      if (without_a_place.contains(route.run)) continue;
       // Each replay stores a step or two of its own.
-      if (!may_begin_restoring(config_, inputs_.disks.tight ? places / 2 : places)) return;
+      if (!may_begin_restoring(inputs_, *route.run, inputs_.disks.tight ? places / 2 : places)) {
+        without_a_place.insert(route.run);
+        continue;
+      }
       const RunId holder = work->holder.id();
       const Step step = route.steps.front();
       const pb::Run* other = find_restoring_replay(config_, holder, step);

@@ -85,9 +85,15 @@ pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& in
   return begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
 }
 
-bool may_begin_restoring(const pb::ClusterConfig& config, int most) {
-  const auto is_under_way = [](const pb::Run& run) {
-    return is_restoring(run) && run.replay().stage() != Replay::FAILED;
+bool waits_for_memory(const RetentionInputs& inputs, const pb::Run& replayed) {
+  return inputs.lacks_memory_for && inputs.lacks_memory_for(particles_of(inputs.config, inputs.histories, replayed));
+}
+
+bool may_begin_restoring(const RetentionInputs& inputs, const pb::Run& replayed, int most) {
+  const pb::ClusterConfig& config = inputs.config;
+  const bool waits = waits_for_memory(inputs, replayed);
+  const auto is_under_way = [&](const pb::Run& run) {
+    return is_restoring(run) && run.replay().stage() != Replay::FAILED && waits_for_memory(inputs, run) == waits;
   };
   return std::ranges::count_if(config.runs(), is_under_way) < most &&
          std::ranges::count_if(config.runs(), is_restoring) < kMaxReplays;

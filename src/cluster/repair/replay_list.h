@@ -16,7 +16,10 @@ using Amend = std::function<pb::ClusterConfig&()>;
 pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route);
 
 // Whether fewer than `most` restoring replays are under way, and those that have failed leave room for another.
-bool may_begin_restoring(const pb::ClusterConfig& config, int most);
+// Replays that wait for memory have as many places of their own, so that they keep out none that could advance.
+bool may_begin_restoring(const RetentionInputs& inputs, const pb::Run& replayed, int most);
+// Whether a replay of that run would not even fit by itself.
+bool waits_for_memory(const RetentionInputs& inputs, const pb::Run& replayed);
 // Begins a replay whose steps will be stored again in the run `holder`.
 pb::Run& begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route,
                          RunId holder);

@@ -24,6 +24,7 @@ using testing::HasSubstr;
 constexpr RunId kFirst = 1;
 constexpr RunId kSecond = 2;
 constexpr RunId kBranch = 3;
+constexpr uint64_t kMostParticles = 150;
 
 class ReplayListTest : public testing::Test {
  protected:
@@ -42,7 +43,25 @@ class ReplayListTest : public testing::Test {
     steps.clear();
   }
 
-  RetentionInputs inputs() const { return {config, histories, timing, clock_ms, disks, {}, {}, unreadable}; }
+  RetentionInputs inputs() const {
+    RetentionInputs inputs{config, histories, timing, clock_ms, disks, {}, {}, unreadable};
+    inputs.lacks_memory_for = [](uint64_t particles) { return particles > kMostParticles; };
+    return inputs;
+  }
+
+  void set_particles(RunId run, uint64_t particles) {
+    const History before = std::exchange(histories[run], {});
+    for (const pb::Commit* each : before.since({})) {
+      pb::Commit commit = *each;
+      commit.mutable_tally()->set_count(particles);
+      histories[run].add(commit);
+    }
+  }
+
+  SideChoice choose_within_memory(const std::set<RunId>& blocked = {}) const {
+    return choose_side_runs(config, histories, blocked,
+                            [](uint64_t particles) { return particles > kMostParticles ? "too many" : ""; });
+  }
 
   // Each run and each kind of replay commits a step a second, and first steps are copied at once unless they are lost.
   void pass_seconds(int seconds) {
@@ -177,6 +196,45 @@ TEST_F(ReplayListTest, AReplayThatLacksMemoryWaitsUntilTheRunGivesUpItsOwn) {
   find_run(config, kSecond)->set_state(pb::Run::PAUSED);
   activate_run(config, histories, choose_run(config, histories, false, choose().lacks_memory));
   EXPECT_TRUE(choose().shares.contains(last_id));
+}
+
+TEST_F(ReplayListTest, AnActiveRunThatCannotGoOnTakesNoMemory) {
+  set_particles(kSecond, kMostParticles + 1);
+  pb::Run& side = *config.add_runs();
+  side.set_id(kBranch);
+  side.set_share(0.2);
+  EXPECT_THAT(choose_within_memory({kSecond}).shares, testing::ElementsAre(testing::Key(kBranch)));
+  EXPECT_THAT(choose_within_memory().shares, testing::IsEmpty());
+}
+
+TEST_F(ReplayListTest, AReplayThatCannotFitKeepsNoOtherWaiting) {
+  set_particles(kFirst, kMostParticles + 1);
+  ASSERT_EQ(ask(9999).outcome(), pb::Reply::DONE);
+  const RunId large = last_id;
+  ++clock_ms;
+  slots_of(*config.mutable_retention(), config.runs(1)).set_oldest_recent(histories[kSecond].newest().step());
+  pb::Command command;
+  command.set_run(kSecond);
+  command.mutable_replay()->set_id(++last_id);
+  command.mutable_replay()->mutable_pin()->set_step(5);
+  command.mutable_replay()->mutable_pin()->set_owner("bob");
+  ASSERT_EQ(request_replay(config, inputs(), command).outcome(), pb::Reply::DONE);
+  erase_holds(*config.mutable_retention(), [](const pb::Hold& hold) { return hold.reason() == pb::Hold::BRANCH; });
+
+  const SideChoice choice = choose_within_memory();
+  EXPECT_THAT(choice.shares, testing::ElementsAre(testing::Key(last_id)));
+  EXPECT_THAT(choice.too_large, testing::ElementsAre(large));
+}
+
+TEST_F(ReplayListTest, TheLostStepsOfARunThatCannotFitLeaveThePlacesToOthers) {
+  for (int i = 0; i < kMaxRestoringReplays; ++i) {
+    const pb::Run& first = *find_run(config, kFirst);
+    begin_restoring(config, inputs(), {&first, {0}, &first, {Step{1} + i}}, kFirst);
+  }
+  EXPECT_FALSE(may_begin_restoring(inputs(), *find_run(config, kSecond), kMaxRestoringReplays));
+  set_particles(kFirst, kMostParticles + 1);
+  EXPECT_TRUE(may_begin_restoring(inputs(), *find_run(config, kSecond), kMaxRestoringReplays));
+  EXPECT_FALSE(may_begin_restoring(inputs(), *find_run(config, kFirst), kMaxRestoringReplays));
 }
 
 TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore) {

@@ -175,7 +175,8 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
     route = route_to_lost_steps(with_unreadable(known, holder.id(), lost), holder, lost, Sources::any);
     std::string why_not = route ? "" : "the pool has no step of this run from which to recompute it";
     if (route && known.disks.full) why_not = kNoRoom;
-    if (route && !may_begin_restoring(config, kMaxRestoringReplays)) why_not = "too many lost steps are being restored";
+    if (route && !may_begin_restoring(known, *route->run, kMaxRestoringReplays))
+      why_not = "too many lost steps are being restored";
     // The pool itself asks again and again, and is refused only when that is of no use.
     const bool is_final =
         !route && config.retention().losses().are_certain() &&

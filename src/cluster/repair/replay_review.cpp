@@ -48,7 +48,7 @@ bool waits_to_try_other_side(const RetentionInputs& inputs, const pb::Run& run) 
   if (!reached || from_wire(reached->tally()).state == from_wire(run.replay().expected()).state) return false;
   const std::optional<ReplayRoute> route = route_from_other_side(inputs, run, {step});
   if (!route) return route_from_other_side(after_waiting(inputs), run, {step}).has_value();
-  return route->length() > step.value && !may_begin_restoring(inputs.config, kMaxRestoringReplaysForClients);
+  return route->length() > step.value && !may_begin_restoring(inputs, *route->run, kMaxRestoringReplaysForClients);
 }
 
 enum class Next { nothing, give_up_on_source, fail_with_its_restoration, conclude, end };

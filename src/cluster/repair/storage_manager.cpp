@@ -22,7 +22,8 @@ constexpr Duration kRestBetweenListings = std::chrono::seconds(2);
 using Hold = pb::Hold;
 using Presence = Leaving::Presence;
 
-constexpr std::chrono::milliseconds kReviewRestPerRun(1);  // See journal/decisions/thousands-of-runs.md.
+constexpr std::chrono::milliseconds kReviewRestPerRun(1);    // See journal/decisions/thousands-of-runs.md.
+constexpr std::chrono::microseconds kReviewRestPerHold(50);  // A review and its append take about a twentieth of that.
 
 bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
@@ -82,7 +83,10 @@ RetentionInputs StorageManager::inputs() const {
                                                            : start_,
           .unreadable = unreadable_,
           .reachable_bytes = std::bind_front(&reachable_bytes, parts_),
-          .sides = std::move(sides)};
+          .sides = std::move(sides),
+          .lacks_memory_for = [&servers = parts_.participants](uint64_t particles) {
+            return !lack_of_memory(particles, servers, {}).empty();
+          }};
 }
 
 // A listing counts only for the review that follows it. After one that finds a lack, the next waits for a while.
@@ -110,7 +114,8 @@ void StorageManager::review_holds() {
   // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
   if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
   // Each review reads all holds, and each change sends them to every server. A later review only holds more for longer.
-  const Duration rest = kReviewRestPerRun * replicator.config().runs_size();
+  const Duration rest = kReviewRestPerRun * replicator.config().runs_size() +
+                        kReviewRestPerHold * replicator.config().retention().holds_size();
   const bool may_rest =
       rest > parts_.context.options.timing.suspicion / 8 && !replicator.is_amended() && !parts_.disks.outlook().tight;
   if (may_rest && parts_.context.now() < last_review_ + rest) return;

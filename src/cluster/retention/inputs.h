@@ -34,6 +34,8 @@ struct RetentionInputs {
   // disk that it needs, now or after the loss of a machine or lab. If it is not set, all of the disks count.
   std::function<uint64_t(const pb::Run&, uint64_t particles)> reachable_bytes;
   std::map<RunId, RunProgress> sides;
+  // Whether the servers that are here cannot hold a run of so many particles. If it is not set, they can.
+  std::function<bool(uint64_t particles)> lacks_memory_for;
 
   // For any run that is not suspended.
   RunProgress of(const pb::Run& run) const;
