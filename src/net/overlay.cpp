@@ -27,6 +27,12 @@ pb::Frame plain_probe() {
   return frame;
 }
 
+pb::Frame request_to_connect_back() {
+  pb::Frame frame;
+  frame.set_connect_back(true);
+  return frame;
+}
+
 // Other probes try out a link or a detour, so they say nothing about the route that their sender uses.
 bool takes_usual_route(const pb::Frame& frame) {
   const bool is_forwarded = frame.origin() != 0 || frame.destination() != 0;
@@ -236,7 +242,12 @@ void Overlay::deliver(ServerId hop, Lane lane, const pb::Frame& frame, SharedByt
   } else if (frame.has_probe_reply()) {
     take_probe_reply(from, frame.probe_reply());
   } else if (frame.has_connect_back()) {
-    if (links_.size() < link_limit()) keep_warm(from);
+    const bool has_room = links_.contains(from) || links_.size() < link_limit();
+    if (has_room && is_active(from)) {
+      keep_warm(from);
+    } else if (has_room && topology_.position(from)) {
+      send(from, Lane::control, plain_probe(), nullptr, {.first_hop = from});  // It tests its links, to return.
+    }
   } else if (const auto handler = handlers_.find(frame.kind_case()); handler != handlers_.end()) {
     const Path path = frame.origin() == 0 ? Path{from} : Path{from, frame.first_forwarder(), hop};
     try {
@@ -470,9 +481,7 @@ void Overlay::choose_bulk_peers() {
     bulk_peers_.push_back(server);
     if (links_.contains(server) || links++ >= link_limit()) continue;
     // Even a call that is declined costs the callee a link. So the peer is asked to call, if it has room.
-    pb::Frame frame;
-    frame.set_connect_back(true);
-    send(server, Lane::control, std::move(frame));
+    send(server, Lane::control, request_to_connect_back());
   }
 }
 
@@ -505,8 +514,14 @@ void Overlay::test_links() {
   for (const ServerId server : group_and_gateways_) {
     const auto link = links_.find(server);
     if (link == links_.end() || clock_.now() - link->second.probed < kProbeEvery) continue;
+    const bool is_stalled = link->second.silence(clock_.now()) >= kSuspectAfter;
     link->second.note_probe(clock_.now());
     send(server, Lane::control, plain_probe(), nullptr, {.first_hop = server});
+    if (!is_stalled) continue;
+    // A firewall may let only the peer open this link, and nobody keeps up a link to a server that is not active.
+    const auto suits = [&](ServerId other) { return other != server && can_forward(other); };
+    const ServerId forwarder = first_in(group_and_gateways_, random_() % group_and_gateways_.size(), suits);
+    if (forwarder != 0) send(server, Lane::control, request_to_connect_back(), nullptr, {.first_hop = forwarder});
   }
 }
 

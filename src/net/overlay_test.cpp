@@ -131,6 +131,30 @@ TEST(Overlay, LabsThatCannotCallEachOtherKeepDetoursAndReportNoFault) {
   }
 }
 
+TEST(Overlay, AServerThatTestsItsLinksIsCalledBackFromBehindAFirewall) {
+  TestPool pool(labs(3, 2));
+  const ServerId relieved = 3;
+  std::set<ServerId> have_called;
+  pool.filter = [&](ServerId from, ServerId to, const pb::Frame&, const SharedBytes&) {
+    if (from >= 5 && to == relieved) have_called.insert(from);
+    return from != relieved || to < 5 || have_called.contains(to);
+  };
+  pool.run(10s);
+  pool.silent = {relieved};
+  std::erase(pool.active, relieved);
+  for (const ServerId server : pool.active) pool[server].overlay.set_active(pool.active, {});
+  pool.run(26s);
+  pool.silent.clear();
+  have_called.clear();
+  pool.run(5s);
+  Overlay& overlay = pool[relieved].overlay;
+  ASSERT_EQ(overlay.broken_links(1s), (std::vector<ServerId>{5, 6}));
+
+  overlay.test_links_for(2s);
+  pool.run(2s);
+  EXPECT_TRUE(overlay.broken_links(1s).empty());
+}
+
 TEST(Overlay, BulkGetsItsOwnLinksButNoServerDrawsACrowd) {
   TestPool pool(labs(20, 15));
   const ServerId popular = 201;
