@@ -33,3 +33,26 @@ def test_a_revoked_server_cannot_use_its_references_under_another_name(tmp_path,
         time.sleep(1.1)  # Deadlines are in whole seconds.
         with pytest.raises(ConnectionRefusedError, match="expired"), HostileMember(labs, "y", "a"):
             pass
+
+
+def test_a_member_rejoins_after_all_others_have_been_replaced_twice(tmp_path):
+    lifetime_s = 15
+
+    def has_chain(name):
+        file = tmp_path / f"{name}.credentials/references"
+        return file.exists() and len(pb.References.FromString(file.read_bytes()).chain) > 0
+
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("leave", "d")
+        labs.servers["d"].wait()
+        for old, new in ("abc", "efg"), ("efg", "hij"):
+            for name in new:
+                labs.start(name, labs.invite(name, "--expires", f"{lifetime_s}s"))
+                expired = time.monotonic() + lifetime_s + 1
+                wait_until(lambda: has_chain(name), f"the references of {name}")
+            for name in old:
+                labs.operate("remove", name)
+                labs.servers.pop(name).kill()
+        time.sleep(max(0, expired - time.monotonic()))
+        labs.servers["d"].start()
+        wait_until(lambda: labs.request_succeeds("d", "/v1/runs?current=1"), "d to rejoin")

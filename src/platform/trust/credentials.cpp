@@ -287,11 +287,25 @@ void Credentials::add_reference(const pb::Reference& reference) {
   for (const pb::Reference& other : earlier.list()) {
     if (other.referee() != reference.referee() && updated.list_size() < kMaxReferences) *updated.add_list() = other;
   }
+  *updated.mutable_chain() = earlier.chain();
+  store_references(std::move(updated));
+}
+
+void Credentials::set_chain_of_references(const std::vector<pb::Reference>& chain) {
+  pb::References updated = references();
+  updated.mutable_chain()->Assign(chain.begin(), chain.end());
+  store_references(std::move(updated));
+}
+
+void Credentials::store_references(pb::References references) {
+  constexpr size_t kMostBytes = 3072;  // A greeting has 4,096, and also holds names, an address and a refusal.
+  while (!references.chain().empty() && references.ByteSizeLong() > kMostBytes)
+    references.mutable_chain()->RemoveLast();
   {
     const std::lock_guard lock(mutex_);
-    references_ = updated;
+    references_ = references;
   }
-  write_secret(references_file(), updated.SerializeAsString());
+  write_secret(references_file(), references.SerializeAsString());
 }
 
 void Credentials::remember_seeds(const std::vector<Seed>& seeds) const {

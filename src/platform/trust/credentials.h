@@ -72,6 +72,8 @@ class Credentials {
   void remember_seeds(const std::vector<Seed>& seeds) const;
   // Replaces the same referee's earlier one, or else the oldest if there are too many. Only one thread may call it.
   void add_reference(const pb::Reference& reference);
+  // Keeps as much of its beginning as fits in a greeting. The same thread must call it.
+  void set_chain_of_references(const std::vector<pb::Reference>& chain);
 
  private:
   std::filesystem::path access_file() const { return access_file(folder_); }
@@ -83,6 +85,7 @@ class Credentials {
   // It takes effect from memory, so a full disk lets no certificate expire.
   std::string use_new_chain();
   void load_access();
+  void store_references(pb::References references);
   void update_https();
   std::shared_ptr<SSL_CTX> read_https(const std::filesystem::path& file, const std::string& heading,
                                       const pb::Invitation& signer) const;

@@ -24,21 +24,38 @@ bool exceeds_quota(const Identity& peer, const pb::ClusterConfig& config) {
 }
 
 // A reference outlasts a removal and a change of key. So for a name that the configuration knows, it must be the newer.
+bool PeerAuthorizer::counts(const pb::Reference& reference, const pb::Server& referee, const Identity& subject,
+                            bool current) const {
+  const bool is_new_name = !members_.contains(server_id(subject.name)) && !config_->removals().contains(subject.name);
+  const bool is_newer =
+      !current && ConfigVersion(reference.config_epoch(), reference.config_revision()) > config_version(*config_);
+  return (is_new_name || is_newer) && !access_.is_revoked(pb::AccessRecord::SERVER, referee.name()) &&
+         !access_.is_revoked(pb::AccessRecord::LAB, referee.lab()) &&
+         is_valid_reference(reference, access_.pool(), referee, subject);
+}
+
+bool PeerAuthorizer::is_from_a_member(const pb::Reference& reference, const Identity& subject, bool current) const {
+  const auto referee = members_.find(server_id(reference.referee()));
+  return referee != members_.end() && counts(reference, *referee->second, subject, current);
+}
+
 bool PeerAuthorizer::is_referred(const Identity& peer, bool current) const {
   pb::References references;
-  if (!references.ParseFromString(peer.references) || references.list_size() > Credentials::kMaxReferences)
+  if (!references.ParseFromString(peer.references) || references.list_size() > Credentials::kMaxReferences ||
+      references.chain_size() > kLongestChainOfReferences)
     return false;
-  const bool is_new_name = !members_.contains(server_id(peer.name)) && !config_->removals().contains(peer.name);
-  return std::ranges::any_of(references.list(), [&](const pb::Reference& reference) {
-    const auto found = members_.find(server_id(reference.referee()));
-    if (found == members_.end()) return false;
-    const pb::Server& referee = *found->second;
-    const bool is_newer =
-        !current && ConfigVersion(reference.config_epoch(), reference.config_revision()) > config_version(*config_);
-    return (is_new_name || is_newer) && !access_.is_revoked(pb::AccessRecord::SERVER, referee.name()) &&
-           !access_.is_revoked(pb::AccessRecord::LAB, referee.lab()) &&
-           is_valid_reference(reference, access_.pool(), referee, peer);
-  });
+  const auto is_enough = [&](const pb::Reference& reference) { return is_from_a_member(reference, peer, current); };
+  if (std::ranges::any_of(references.list(), is_enough)) return true;
+  if (current) return false;  // It knows all members, and takes no word of those who have left.
+
+  Identity subject = peer;
+  for (const pb::Reference& reference : references.chain()) {
+    if (is_from_a_member(reference, subject, current)) return true;
+    const pb::Server referee = referee_in_chain(reference);
+    if (!counts(reference, referee, subject, current)) return false;
+    subject = subject_for(referee);
+  }
+  return false;
 }
 
 // `member` is the enrolled server with the same ID, if any. Once its invitation has expired or ended, a lab can neither

@@ -45,6 +45,8 @@ class PeerAuthorizer {
   bool has_reference(const pb::Server& server) const;
 
  private:
+  bool counts(const pb::Reference& reference, const pb::Server& referee, const Identity& subject, bool current) const;
+  bool is_from_a_member(const pb::Reference& reference, const Identity& subject, bool current) const;
   bool is_referred(const Identity& peer, bool current) const;
   std::string objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
                         bool current) const;

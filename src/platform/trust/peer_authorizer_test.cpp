@@ -148,6 +148,33 @@ TEST_F(PeerAuthorizerTest, AReferenceCountsForItsOwnKeyWhileItsRefereeIsAMember)
   EXPECT_FALSE(peer_authorizer_.has_reference(claim(newcomer)));
 }
 
+TEST_F(PeerAuthorizerTest, OnlyAServerWithoutALeaderFollowsAChainOfReferences) {
+  const auto known = pool_.enrol("a", "north");
+  enrol(known->identity());
+  const auto between = pool_.enrol("e", "east", kExpired);
+  const auto outsider = pool_.enrol("e", "west", kExpired);
+  const Identity newcomer = pool_.enrol("h", "south", kExpired)->identity();
+  const auto with_chain = [&](const Credentials& referee) {
+    pb::References references;
+    pb::Reference& first = *references.add_chain() = make_reference(referee, config_, newcomer);
+    first.set_referee_lab("east");
+    first.set_referee_credential(referee.identity().fingerprint);
+    *references.add_chain() = make_reference(*known, config_, between->identity());
+    Identity peer = newcomer;
+    peer.references = references.SerializeAsString();
+    return peer;
+  };
+  EXPECT_EQ(judge(with_chain(*between), /*caught_up=*/false), "");
+  EXPECT_NE(judge(with_chain(*between), /*caught_up=*/true), "");
+  EXPECT_NE(judge(with_chain(*outsider), /*caught_up=*/false), "");
+
+  (*config_.mutable_removals())["e"];
+  EXPECT_NE(judge(with_chain(*between), /*caught_up=*/false), "");
+  config_.clear_removals();
+  access_.add(pool_.revocation(pb::AccessRecord::SERVER, "e"));
+  EXPECT_NE(judge(with_chain(*between), /*caught_up=*/false), "");
+}
+
 TEST_F(PeerAuthorizerTest, AMembersWordCountsForOneNameAndLab) {
   const auto member = pool_.enrol("a", "north");
   enrol(member->identity());

@@ -36,6 +36,21 @@ std::vector<const pb::Server*> choose_referees(const PoolView& view) {
   return referees;
 }
 
+bool has_enrolled_earlier(const pb::Server& server, const PoolView& view) {
+  for (const pb::MemberEntry& member : view.config->members()) {
+    if (server_id(member.server().name()) == view.self) break;
+    if (member.server().name() == server.name()) return true;
+  }
+  return false;
+}
+
+// One that was given for an earlier key or name is of no use.
+bool has_chain(const Credentials& credentials) {
+  const pb::References own = credentials.references();
+  return !own.chain().empty() &&
+         is_valid_reference(own.chain(0), credentials.pool(), referee_in_chain(own.chain(0)), credentials.identity());
+}
+
 }  // namespace
 
 pb::Reference make_reference(const Credentials& referee, const pb::ClusterConfig& config, const Identity& subject) {
@@ -53,14 +68,27 @@ bool is_valid_reference(const pb::Reference& reference, uint64_t pool, const pb:
          is_signed_by_server(referee.credential(), text_to_sign(pool, reference, subject), reference.signature());
 }
 
+pb::Server referee_in_chain(const pb::Reference& reference) {
+  pb::Server referee;
+  referee.set_name(reference.referee());
+  referee.set_lab(reference.referee_lab());
+  referee.set_credential(reference.referee_credential());
+  return referee;
+}
+
+Identity subject_for(const pb::Server& server) {
+  return {.name = server.name(), .lab = server.lab(), .fingerprint = server.credential()};
+}
+
 ReferenceExchange::ReferenceExchange(Clock& clock, net::Rpc& rpc, Credentials& credentials)
     : clock_(clock), rpc_(rpc), credentials_(credentials) {
   rpc_.serve(pb::METHOD_REFERENCE, [this](const net::Request& request, const net::Responder& responder) {
     const pb::MemberEntry* member = view_ && view_->caught_up ? find_member(*view_->config, request.from) : nullptr;
     if (!member) return responder.refuse("it knows no such member");
-    const pb::Server& server = member->server();
-    const Identity subject{.name = server.name(), .lab = server.lab(), .fingerprint = server.credential()};
-    responder.respond(share(make_reference(credentials_, *view_->config, subject).SerializeAsString()));
+    pb::References answer;
+    *answer.add_list() = make_reference(credentials_, *view_->config, subject_for(member->server()));
+    *answer.mutable_chain() = credentials_.references().chain();
+    responder.respond(share(answer.SerializeAsString()));
   });
 }
 
@@ -70,29 +98,42 @@ void ReferenceExchange::update(std::shared_ptr<const PoolView> view) {
   const pb::MemberEntry* own = find_member(*view_->config, view_->self);
   if (!own || own->state() != pb::MemberEntry::ENROLLED) return;
   next_review_ = clock_.now() + kReviewEvery;
-  for (const pb::Server* referee : choose_referees(*view_)) {
-    if (clock_.now() >= next_request_[referee->name()]) ask(*referee);
+  const std::vector<const pb::Server*> referees = choose_referees(*view_);
+  for (const pb::Server* referee : referees) {
+    if (clock_.now() < next_request_[referee->name()]) continue;
+    ask(*referee, referee == referees.front() && has_enrolled_earlier(*referee, *view_));
   }
 }
 
-void ReferenceExchange::ask(const pb::Server& referee) {
+void ReferenceExchange::ask(const pb::Server& referee, bool gives_chain) {
   next_request_[referee.name()] = clock_.now() + kAskAgainAfter;
-  const auto keep = [this, referee](const net::CallResult& result) {
-    pb::Reference reference;
-    if (result.status != net::CallResult::Status::ok || !reference.ParseFromString(*result.body)) return;
-    reference.DiscardUnknownFields();  // They could make the greeting too long.
-    if (!is_valid_reference(reference, credentials_.pool(), referee, credentials_.identity())) return;
+  const auto take = [this, referee, gives_chain](const net::CallResult& result) {
+    pb::References answer;
+    if (result.status != net::CallResult::Status::ok || !answer.ParseFromString(*result.body)) return;
+    answer.DiscardUnknownFields();  // They could make the greeting too long.
+    if (answer.list().empty()) return;
+    answer.mutable_list(0)->clear_referee_lab();
+    answer.mutable_list(0)->clear_referee_credential();
+    if (!is_valid_reference(answer.list(0), credentials_.pool(), referee, credentials_.identity())) return;
     next_request_[referee.name()] = Instant::max();
-    thread_.submit([this, reference] {
-      try {
-        credentials_.add_reference(reference);
-      } catch (const Error& error) {
-        spdlog::warn("cannot update the credentials: {}", error.what());
-      }
-    });
+    thread_.submit([this, referee, answer, gives_chain] { keep(referee, answer, gives_chain); });
   };
-  rpc_.call(server_id(referee.name()), pb::METHOD_REFERENCE, share(Bytes()), {.timeout = kAskAgainAfter}, keep)
+  rpc_.call(server_id(referee.name()), pb::METHOD_REFERENCE, share(Bytes()), {.timeout = kAskAgainAfter}, take)
       .detach();
+}
+
+// The first chain stays, since a later one would only be longer.
+void ReferenceExchange::keep(const pb::Server& referee, const pb::References& answer, bool gives_chain) try {
+  credentials_.add_reference(answer.list(0));
+  if (!gives_chain || has_chain(credentials_)) return;
+  std::vector<pb::Reference> chain{answer.list(0)};
+  chain.front().set_referee_lab(referee.lab());
+  chain.front().set_referee_credential(referee.credential());
+  const int older = std::min(answer.chain_size(), kLongestChainOfReferences - 1);
+  chain.insert(chain.end(), answer.chain().begin(), answer.chain().begin() + older);
+  credentials_.set_chain_of_references(chain);
+} catch (const Error& error) {
+  spdlog::warn("cannot update the credentials: {}", error.what());
 }
 
 }  // namespace driftwell
