@@ -166,8 +166,11 @@ Retention store_retention(const pb::ClusterConfig& config, const Version& commit
   for (const pb::Hold& hold : wanted(config)) {
     Retention::OfRun& run = retention.runs[hold.run()];
     const StepRange range = range_of(hold);
-    if (hold.reason() == pb::Hold::PIN && is_brief(hold) && range.first == range.last && range.contains(range.first)) {
+    const bool is_one_step = range.first == range.last && range.contains(range.first);
+    if (is_one_step && hold.reason() == pb::Hold::PIN && is_brief(hold)) {
       run.visited.insert(range.first);
+    } else if (is_one_step && hold.has_expires_ms()) {
+      run.pinned.insert(range.first);
     } else {
       run.held.push_back(range);
     }

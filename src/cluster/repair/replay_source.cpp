@@ -10,10 +10,13 @@ namespace {
 StoredSteps find_sources(const RetentionInputs& inputs, const pb::Run& run, Sources sources) {
   const pb::ClusterConfig& config = inputs.config;
   StoredSteps found;
-  const auto consider = [&](const pb::Run& holder, Step step) {
-    const bool can_be_read = is_held(config, holder.id(), step) && !is_unreadable(inputs, holder.id(), step) &&
-                             history_of(inputs.histories, holder.id()).find(step) != nullptr;
+  const auto consider_held = [&](const pb::Run& holder, Step step) {
+    const bool can_be_read =
+        !is_unreadable(inputs, holder.id(), step) && history_of(inputs.histories, holder.id()).find(step) != nullptr;
     if (can_be_read) found.try_emplace(step, &holder);
+  };
+  const auto consider = [&](const pb::Run& holder, Step step) {
+    if (is_held(config, holder.id(), step)) consider_held(holder, step);
   };
   // A model makes step 0 again even if it is stored, since the stored one may be lost without anyone knowing yet.
   if (!run.model().empty()) found[Step{0}] = nullptr;
@@ -27,7 +30,7 @@ StoredSteps find_sources(const RetentionInputs& inputs, const pb::Run& run, Sour
     }
     if (hold.reason() == pb::Hold::RECENT || !is_readable(hold)) continue;
     if (is_brief(hold) && sources != Sources::any) continue;
-    for (const Step step : steps_of(hold, history.end())) consider(run, step);
+    for (const Step step : steps_of(hold, history.end())) consider_held(run, step);
   }
   for (const pb::Run* branch : branches_with_copies(config, run)) consider(*branch, {branch->first_step()});
   return found;

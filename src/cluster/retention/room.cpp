@@ -264,7 +264,7 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
 PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs)
     : retention_(retention), inputs_(inputs) {
   for (const Hold& hold : retention.holds()) {
-    if (hold.reason() == Hold::TRUSTED || is_clients_pin(hold)) lasting_.emplace(hold.run(), &hold);
+    if (hold.reason() == Hold::TRUSTED) trusted_.emplace(hold.run(), &hold);
   }
   const auto is_a_log = [](const Hold& hold) {
     return hold.reason() == Hold::RECENT && range_of(hold).last.value > hold.first();
@@ -317,7 +317,7 @@ bool PoolRoom::is_overdrawn(RunId run) const {
 }
 
 double PoolRoom::taken_for_a_while() const {
-  double bytes = taken(Rank::pinned) + taken(Rank::served) + bytes_of_recent_steps({});
+  double bytes = taken_by_pins() + taken(Rank::served) + bytes_of_recent_steps({});
   for (const Hold& hold : retention_.holds()) {
     if (is_upload(hold)) bytes += bytes_of(hold.particles(), kCheckpointCopies);
   }
@@ -329,29 +329,58 @@ double PoolRoom::taken_for_a_while() const {
 }
 
 // A client's pin lasts so long that the kept step under it may be thinned out.
+PoolRoom::HeldRun& PoolRoom::held_run(RunId id) const {
+  const auto [entry, is_new] = held_runs_.try_emplace(id);
+  HeldRun& held = entry->second;
+  if (is_new) held.run = find_run(inputs_.config, id);
+  if (!is_new || !held.run) return held;
+  const History& history = history_of(inputs_.histories, id);
+  held.step_bytes = step_bytes(id);
+  held.newest = newest_or_first(*held.run, history);
+  held.wants_steps = wants_steps(*held.run, history);
+  for (const Hold& hold : holds_in_slots(retention_, *held.run)) {
+    if (hold.reason() == Hold::RECENT || !is_readable(hold)) continue;
+    const bool may_be_thinned = hold.reason() == Hold::KEPT && may_advance(*held.run, history);
+    (may_be_thinned ? held.for_a_visit : held.for_good).push_back(range_of(hold));
+  }
+  for (auto [trusted, end] = trusted_.equal_range(id); trusted != end; ++trusted)
+    held.for_good.push_back(range_of(*trusted->second));
+  return held;
+}
+
+bool PoolRoom::is_pinned(HeldRun& held, Step step) const {
+  if (!held.pinned) {
+    held.pinned.emplace();
+    for (const Hold& hold : retention_.holds()) {
+      if (hold.run() == held.run->id() && is_clients_pin(hold)) held.pinned->insert(hold.first());
+    }
+  }
+  return held.pinned->contains(step.value);
+}
+
 bool PoolRoom::stays_anyway(const Hold& hold) const {
-  const pb::Run* run = find_run(inputs_.config, hold.run());
-  if (!run) return true;
-  const History& history = history_of(inputs_.histories, run->id());
+  HeldRun& held = held_run(hold.run());
+  if (!held.run) return true;
   const Step step{hold.first()};
-  const bool stands_still = !wants_steps(*run, history) || (is_brief(hold) && inputs_.disks.full);
-  if (stands_still && !run->has_replay() && step == newest_or_first(*run, history)) return true;
-  const auto outlasts_it = [&](const Hold& other) {
-    const bool is_sure =
-        is_brief(hold) || (other.reason() == Hold::KEPT ? !may_advance(*run, history) : !is_clients_pin(other));
-    return is_sure && other.reason() != Hold::RECENT && is_readable(other) && range_of(other).contains(step);
-  };
-  const auto [first, end] = lasting_.equal_range(run->id());
-  return std::any_of(first, end, [&](const auto& entry) { return outlasts_it(*entry.second); }) ||
-         std::ranges::any_of(holds_in_slots(retention_, *run), outlasts_it);
+  const bool stands_still = !held.wants_steps || (is_brief(hold) && inputs_.disks.full);
+  if (stands_still && !held.run->has_replay() && step == held.newest) return true;
+  const auto has_it = [&](const StepRange& range) { return range.contains(step); };
+  if (std::ranges::any_of(held.for_good, has_it)) return true;
+  return is_brief(hold) && (std::ranges::any_of(held.for_a_visit, has_it) || is_pinned(held, step));
+}
+
+double PoolRoom::taken_by_pins(const HoldTest& test) const {
+  if (test) return taken(Rank::pinned, test);
+  if (!taken_by_all_pins_) taken_by_all_pins_ = taken(Rank::pinned);
+  return *taken_by_all_pins_;
 }
 
 double PoolRoom::taken(Rank rank, const HoldTest& test) const {
-  std::set<std::pair<RunId, uint64_t>> steps;
+  absl::flat_hash_set<std::pair<RunId, uint64_t>> steps;
   double bytes = 0;
   for (const Hold& hold : retention_.holds()) {
     if (rank_of(hold) != rank || hold.reason() == Hold::RECENT || (test && !test(hold))) continue;
-    if (steps.emplace(hold.run(), hold.first()).second && !stays_anyway(hold)) bytes += step_bytes(hold.run());
+    if (!stays_anyway(hold) && steps.emplace(hold.run(), hold.first()).second) bytes += held_run(hold.run()).step_bytes;
   }
   return bytes;
 }

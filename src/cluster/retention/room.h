@@ -5,6 +5,8 @@
 // report as free, and give it back when it is needed.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 
 #include "cluster/catalog/submitters.h"
@@ -62,7 +64,7 @@ class PoolRoom {
   // What clients' pins may take. That is at least one slot, unless the disks are crowded.
   double for_pins(RunId run) const;
   // With a test, only the pins that pass it count.
-  double taken_by_pins(const HoldTest& test = {}) const { return taken(Rank::pinned, test); }
+  double taken_by_pins(const HoldTest& test = {}) const;
   // Whether the pins need room that steps which were promised earlier have yet to leave.
   bool is_overdrawn(RunId run) const;
   // All that will go without a kept step being dropped.
@@ -94,6 +96,19 @@ class PoolRoom {
   bool has_room_for_notice(const pb::Run& run) const;
 
  private:
+  // What `stays_anyway` and `taken` ask about a run for each of its pins, of which there may be thousands.
+  struct HeldRun {
+    const pb::Run* run = nullptr;
+    double step_bytes = 0;
+    Step newest;
+    bool wants_steps = false;
+    std::vector<StepRange> for_good;                      // These steps outlast any pin,
+    std::vector<StepRange> for_a_visit;                   // and these a brief one,
+    std::optional<absl::flat_hash_set<uint64_t>> pinned;  // as do those that clients have pinned.
+  };
+
+  HeldRun& held_run(RunId id) const;
+  bool is_pinned(HeldRun& held, Step step) const;
   double taken(Rank rank, const HoldTest& test = {}) const;
   double steps_until_full(RunId run) const;
   double log_bytes(const pb::Run& run, uint64_t steps) const;
@@ -104,7 +119,9 @@ class PoolRoom {
 
   const pb::Retention& retention_;
   const RetentionInputs& inputs_;
-  std::multimap<RunId, const pb::Hold*> lasting_;           // The holds on trusted and pinned steps.
+  std::multimap<RunId, const pb::Hold*> trusted_;
+  mutable std::map<RunId, HeldRun> held_runs_;  // Each is made when it is first needed.
+  mutable std::optional<double> taken_by_all_pins_;
   std::vector<pb::Hold> recent_;                            // The holds on more than one recent step.
   mutable std::map<std::string, SubmittedRuns> submitted_;  // Counted when it is first needed.
   double least_logs_ = 0;
