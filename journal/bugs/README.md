@@ -11,6 +11,7 @@ The entries are in `closed/`. [The open bugs](open/README.md) have an index of t
 
 Many of these mended a forecast of the pool's bytes, which [slots and leases](../decisions/slots-and-leases.md) have replaced.
 
+- [`resume` accepted a stopped run whose room had been given away](closed/resume-skips-the-check-of-room.md)
 - [Interrupted uploads took room for a day, and were not counted](closed/abandoned-uploads.md)
 - [Servers that were away for seconds cost kept steps](closed/absent-servers-cost-kept-steps.md)
 - [A run that `submit` accepted stood still for good](closed/accepted-run-never-ends.md)
@@ -132,6 +133,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replays and lost steps
 
+- [A replay that could not fit blocked all others](closed/large-replay-blocked-all-others.md)
 - [A run stood still while other lost steps were restored before its own](closed/awaited-restoration-has-no-turn.md) (replaced: [runs no longer take turns](../decisions/runs-side-by-side.md))
 - [A branch of a deleted branch at the same step was never restored](closed/branch-of-a-deleted-branch-stayed-lost.md)
 - [A branch waited a minute for a restoration of twenty steps](closed/branch-waits-behind-other-restorations.md) (replaced: [runs no longer take turns](../decisions/runs-side-by-side.md))
@@ -374,6 +376,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [A lab stayed out for ten minutes beside a lab that allows only outgoing connections](closed/lab-stayed-out-beside-a-closed-lab.md)
 - [An old CPU had to compute when only its disk was needed](closed/old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](closed/blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](closed/call-dials-a-dead-link.md)
@@ -574,6 +577,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Keys, tokens and clocks
 
+- [A member that was away while the others were replaced twice never rejoined](closed/member-refused-a-pool-replaced-twice.md)
 - [A former leader called a new token wrong, and accepted a revoked one](closed/new-token-got-a-401.md)
 - [An invitation that was written under a fast clock survived `revoke server`](closed/invitation-from-the-future.md)
 - [Any lab could pose as any host](closed/lab-poses-as-any-host.md)
@@ -716,6 +720,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Other bugs
 
+- [A run that waited for memory stopped every side run](closed/waiting-run-stopped-the-side-runs.md)
 - [The shorter manual dropped promises](closed/manual-dropped-promises.md)
 - [Sizes, durations and empty values were misread or refused](closed/numbers-of-flags-were-misread.md)
 - [The referee checked only the newest of the steps that were shown together](closed/adopted-steps-not-checked.md)

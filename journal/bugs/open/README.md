@@ -42,6 +42,5 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](receipts-are-not-handed-over.md)
 - [The first `submit` can replace a server's certificate, so that an open page finds no server](first-submit-changes-the-certificate.md)
 - [`submit` can be refused after a resting server's `--disk` has been raised](old-size-of-a-resting-disk.md)
-- [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)
 - [Thousands of waiting runs overload the leader (open)](thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](too-many-peers-in-a-mass-enrolment.md)

@@ -87,6 +87,22 @@ std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Hi
   return steps;
 }
 
+// A run that is stopped or has failed leaves its room to others. Unless one has asked for room since, it is no worse
+// off than if it had gone on, so it is resumed even if `submit` would no longer accept it.
+bool may_have_lost_its_room(const pb::ClusterConfig& config, const pb::Run& run, Signatures& signatures) {
+  if (run.state() != pb::Run::STOPPED && run.state() != pb::Run::FAILED) return false;
+  const auto read = [&](const pb::Command::SignedRequest& request) {
+    return request.authorization().empty() ? Order{} : signatures.read_order(request);
+  };
+  const Order last = read(run.has_state_order() ? run.state_order() : run.submission());
+  if (last.command.has_expected_settings()) return true;  // It has been brought back, and its replacement has the room.
+  return std::ranges::any_of(config.runs(), [&](const pb::Run& other) {
+    if (other.id() == run.id() || other.hidden()) return false;
+    const int64_t resumed = other.state() == pb::Run::STOPPED ? 0 : read(other.state_order()).serial;
+    return std::max({read(other.submission()).serial, read(other.last_step_order()).serial, resumed}) >= last.serial;
+  });
+}
+
 }  // namespace
 
 void CommandRunner::take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation) {
@@ -413,6 +429,14 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
   }
   if (command.has_set_last_step()) {
     const std::string why = admit_longer_run(lead_.epoch()->storage->inputs(), *found, command.set_last_step());
+    if (!why.empty()) return refuse(why);
+  }
+  // `resume --steps` sends the last step first, and must be refused before it has changed that.
+  const bool resumes = !recovers && (command.has_set_last_step() || command.set_state() != pb::Run::STOPPED);
+  if (resumes && may_have_lost_its_room(lead_.config(), *found, context_.signatures)) {
+    pb::Run settings = *found;
+    if (command.has_set_last_step()) settings.set_last_step(command.set_last_step());
+    const std::string why = admit_resumed_run(lead_.epoch()->storage->inputs(), settings);
     if (!why.empty()) return refuse(why);
   }
   pb::Run& run = *find_run(replicator.amend(), id);

@@ -37,6 +37,14 @@ std::string describe_lack(const RoomForRun& room) {
       std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6));
 }
 
+// A run that exists is not ended for want of waypoints, since an older release may have accepted it.
+RoomForRun room_to_go_on(const RetentionInputs& inputs, const pb::Run& run) {
+  RoomForRun room =
+      room_for_run(inputs.config.retention(), inputs, run, particles_of(inputs.config, inputs.histories, run));
+  room.needed -= room.for_waypoints;
+  return room;
+}
+
 }  // namespace
 
 std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles,
@@ -82,18 +90,18 @@ std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, 
   if (has_taken_over && (!parent->has_last_step() || last_step <= parent->last_step())) return "";
   pb::Run longer = run;
   longer.set_last_step(last_step);
-  const uint64_t particles = particles_of(inputs.config, inputs.histories, run);
-  // A run that exists is not ended for want of waypoints, since an older release may have accepted it.
-  const auto room_for = [&](const pb::Run& settings) {
-    RoomForRun room = room_for_run(inputs.config.retention(), inputs, settings, particles);
-    room.needed -= room.for_waypoints;
-    return room;
-  };
-  const RoomForRun room = room_for(longer);
+  const RoomForRun room = room_to_go_on(inputs, longer);
   // Other runs may have been given the room of one that has ended.
   const bool has_ended = history_of(inputs.histories, run.id()).end().value > run.last_step();
-  const bool has_its_room = !has_ended && room.needed <= room_for(run).needed;
+  const bool has_its_room = !has_ended && room.needed <= room_to_go_on(inputs, run).needed;
   return has_its_room || room.needed <= room.left ? "" : describe_lack(room);
+}
+
+std::string admit_resumed_run(const RetentionInputs& inputs, const pb::Run& run) {
+  const bool has_ended = run.has_last_step() && history_of(inputs.histories, run.id()).end().value > run.last_step();
+  if (inputs.disks.usable_bytes == 0 || has_ended) return "";
+  const RoomForRun room = room_to_go_on(inputs, run);
+  return room.needed <= room.left ? "" : "other runs have been given its room: " + describe_lack(room);
 }
 
 std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement) {

@@ -14,6 +14,9 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
                       RunId stopped = 0);
 // Returns why the disks cannot take the run to a later last step, or nothing.
 std::string admit_longer_run(const RetentionInputs& inputs, const pb::Run& run, uint64_t last_step);
+// For a run that has been stopped or has failed, and whose room other runs may have been given since. Returns why the
+// disks cannot take it to its last step, or nothing.
+std::string admit_resumed_run(const RetentionInputs& inputs, const pb::Run& run);
 // Has the servers keep the first step of a run that is being uploaded. Returns why they will not, or nothing.
 std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement);
 
