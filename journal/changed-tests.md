@@ -748,3 +748,10 @@ Review: pending.
 Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
 
 Review: pending.
+
+## The test of a stopped run's room has left the known issues
+
+`known_issues/test_resume_without_room.py` is now the first test of `cluster/test_room_of_a_stopped_run.py`, with the same pool and runs. Its assertion must now pass.
+It also demands the reason of the refusal, that an earlier last step and a plain `resume` are refused too, and that the run is left as it was.
+
+Review: pending.
