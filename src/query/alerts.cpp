@@ -57,7 +57,8 @@ bool is_shown(const pb::Run& run, RunId selected) {
 
 // These are the submitter's own affair. Lost or doubtful steps are the pool's, whosever they are.
 bool is_about_a_runs_wishes(const pb::Alert& alert) {
-  return alert.key() == waiting_alert(alert.run()) || alert.key() == failure_alert(alert.run());
+  return alert.key() == waiting_alert(alert.run()) || alert.key() == failure_alert(alert.run()) ||
+         alert.key() == let_go_alert(alert.run());
 }
 
 // They follow from the runs' slots, so they last as long as any run has the thinned steps.
@@ -123,7 +124,11 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
     const pb::Run* run = is_about_a_runs_wishes(alert) ? find_run(config, alert.run()) : nullptr;
     if (run && run->has_replay()) run = find_run(config, run->replay().run());
     const bool is_submitters = run && !run->submitter().empty() && run->id() != selected;
-    if (!is_submitters && alert.key() != thinning_alert(alert.run())) alerts.push_back(alert.text());
+    if (is_submitters || alert.key() == thinning_alert(alert.run())) continue;
+    const pb::Run* failed = alert.key() == failure_alert(alert.run()) ? find_run(config, alert.run()) : nullptr;
+    const bool needs_name = failed && failed->id() != selected && !failed->has_replay();
+    alerts.push_back(needs_name ? fmt::format("The run {} has failed: {}", failed->name(), alert.text())
+                                : alert.text());
   }
   std::ranges::move(thinning_alerts(config, selected), std::back_inserter(alerts));
   for (const pb::Run& run : config.runs()) {

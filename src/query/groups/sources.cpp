@@ -8,6 +8,7 @@
 #include "dynamics/weights.h"
 #include "query/answers/survey.h"
 #include "query/groups/places.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -230,7 +231,9 @@ class ClumpSearch {
         return host.mass / (apart * apart * apart);
       };
       const auto host = std::ranges::max_element(hosts, {}, tide_of);
-      Background background{common.value_or(host->middle)};
+      // A peak that binds nothing may lie anywhere on a ring, so nothing need orbit it.
+      const bool has_no_host = host == hosts.begin() && !main_peak_binds_;
+      Background background{common.value_or(has_no_host ? middle_of(whole_) : host->middle)};
       if (host != hosts.begin()) background.hosts.push_back(*host->well);
       for (const Nucleus& heavier : hosts) background.heavier.push_back(heavier.middle);
       std::optional<Clump> clump = nucleus.well ? Clump(*nucleus.well) : grow(nucleus, background, rest);
@@ -346,6 +349,7 @@ class ClumpSearch {
     const RoundRunner run = runner_of(sampler_.reader());
     const Sample unclaimed = without(clumps_);
     const BoundSystem first = unbind_about_nucleus(physics, unclaimed.particles, hint(), run);
+    if (clumps_.empty()) main_peak_binds_ = !first.members.empty();
     const Sample rest = unclaimed.where(unclaimed.among(first.members), false);
     if (rest.size() < kFewestBehind) return false;
     const BoundSystem behind = unbind_about_nucleus(physics, rest.particles, {}, run);
@@ -365,6 +369,7 @@ class ClumpSearch {
     if (!nuclei_.empty()) nuclei_.erase(nuclei_.begin());
     if (!first.members.empty()) nuclei_.push_back(nucleus_of(first, unclaimed));
     nuclei_.push_back(found);
+    main_peak_binds_ = true;
     return true;
   }
 
@@ -387,6 +392,7 @@ class ClumpSearch {
   const Sample whole_;
   std::vector<Nucleus> nuclei_;  // The heaviest first.
   std::vector<Clump> clumps_;
+  bool main_peak_binds_ = true;
 };
 
 }  // namespace
@@ -398,8 +404,9 @@ size_t SourceList::source_of(uint64_t id, const Phase& then) const {
 
 // The galaxies that a sample misses are found in samples of the gaps between the others.
 std::vector<uint64_t> list_galaxies(Sampler& sampler) {
-  std::vector<uint64_t> ids = sampler.whole().particles.id, galaxies = galaxies_among(ids);
-  for (size_t known = 0; !sampler.whole().is_whole && galaxies.size() > known; galaxies = galaxies_among(ids)) {
+  const std::optional<uint64_t> last = last_galaxy_of(sampler.reader().run());
+  std::vector<uint64_t> ids = sampler.whole().particles.id, galaxies = galaxies_among(ids, last);
+  for (size_t known = 0; !sampler.whole().is_whole && galaxies.size() > known; galaxies = galaxies_among(ids, last)) {
     known = galaxies.size();
     for (size_t k = 0; k <= known; ++k) {
       const uint64_t first = k == 0 ? 0 : galaxy_id_base(galaxies[k - 1] + 1);
