@@ -11,6 +11,7 @@ The entries are in `closed/`. [The open bugs](open/README.md) have an index of t
 
 Many of these mended a forecast of the pool's bytes, which [slots and leases](../decisions/slots-and-leases.md) have replaced.
 
+- [Pins far below their limit nearly stopped the run](closed/pins-cost-their-square.md)
 - [`resume` accepted a stopped run whose room had been given away](closed/resume-skips-the-check-of-room.md)
 - [A disk quota stopped the pool](closed/quota-stopped-the-pool.md)
 - [`submit` accepted more copies than the pool has machines](closed/more-copies-than-machines.md)
