@@ -16,9 +16,11 @@ A profile of the leader with 6,400 pins then showed only the copying and encodin
 | Finding a replay's start | 108 | 2.3 | 1,501 | 9.4 |
 | A store's look at each step | 4.2 | 1.2 | 64 | 4.9 |
 
-The tester's script now gets all of its 4,000 pins confirmed, with no election, and the leader's loop takes 14% of a core.
+The tester's script now gets all of its 4,000 pins confirmed, with no election, and the leader's loop takes 14% of a core. That was before the longer rest.
+With it, and with 6,379 pins, the loop took 6%, and the run made 3.9 steps a second against 4.4 before the pins. The machine was crowded in both trials.
 
-**What remains.** Each new pin still copies the whole list, and sends it to every server. By reading, naming the steps that are lost, and ending the visits that linger, still scan the list for each such step.
+**What remains.** Each new pin still copies the whole list, and sends it to every server. While 50 clients took those pins at once, 21 requests got a 503 and the lead changed five times. We did not find out whether the crowding or this cost caused that.
+By reading, naming the steps that are lost, and ending the visits that linger, still scan the list for each such step.
 
 **Cost.** With over 2,250 holds, a step may stay up to half a second longer than it would have.
 
