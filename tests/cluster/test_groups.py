@@ -37,7 +37,7 @@ def test_satellites_of_a_live_host_keep_their_ids_on_any_split(start_pool):
     assert first.hosts[0] == 0 and first.hosts[1] == 1
     for galaxy in range(2, 7):  # They are in the order of their masses.
         own, row = start.id >> 40 == galaxy, later.ids.tolist().index(galaxy)
-        bound, centre = satellites.remnant(start[own], now[own], satellites.FAMILY_SOFTENING)
+        bound, centre = satellites.remnant(start[own], now[own], satellites.FAMILY_SOFTENING, passes=20)
         assert np.linalg.norm(later.centres[row] - centre) < satellites.half_mass_radius(bound, centre) / 2
         members = steps[1].particles(group=galaxy)
         assert members.masses.sum() == pytest.approx(later.masses[row]) and len(members.ids) == later.counts[row]
