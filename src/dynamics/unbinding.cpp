@@ -171,8 +171,8 @@ class Unbinding {
   bool finished() const { return finished_ || rounds_ == kMaxRounds; }
   const Particles& remaining() const { return remaining_; }
   const Vector& nucleus_velocity() const { return nucleus_velocity_; }
-  // Whether the nucleus rests in the frame, within the standard error of its velocity.
-  bool has_its_own_frame() const { return squared_distance(frame_, nucleus_velocity_) <= squared_error_; }
+  // Whether the nucleus rests in the frame, within half the standard error of its velocity.
+  bool has_its_own_frame() const { return 4 * squared_distance(frame_, nucleus_velocity_) <= squared_error_; }
   BoundSystem system() const { return {remaining_, mass_of(remaining_), centre_, frame_}; }
 
  private:
@@ -381,9 +381,8 @@ class FrameSearch {
       const Unbinding next = in_frame(last->nucleus_velocity());
       if (next.remaining().empty()) break;
       const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
-      const bool has_settled = last->has_its_own_frame() && less >= kNearlyAll * more;
       last.emplace(next);
-      if (has_settled) break;
+      if (next.has_its_own_frame() && less >= kNearlyAll * more) break;
     }
     return last->system();
   }
