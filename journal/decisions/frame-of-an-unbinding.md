@@ -15,8 +15,8 @@ We measured each option on the seeded galaxies of `tests/support/lone_galaxies.p
 One that binds 177 particles in the frame of its nucleus binds 256 in a frame that moves 50 km/s toward its tidal tail, and the others gained 1 to 16%. That is the same runaway, with shear in place of rotation.
 So a system that does not turn keeps the frame in which its own nucleus rests. The frame of the peak of all its particles includes the tails, and there bound 208.
 
-**When a frame has settled.** The search ended once two frames bound the same mass within 1%. One remnant had 190 particles twice while its frame still moved by 8 km/s, and 183 in the end. The nucleus must now also rest in the frame within half of its standard error. A whole error changed nothing there, so that share was chosen with this case in view.
-Going on until nothing changes at all does not make the result unique. Another remnant then ends with 125 particles, and the direct reference, which begins elsewhere, with 118 in a frame that is 5 km/s away. Each is its own nucleus's frame, and we stop at 123.
+**A remnant has several such frames.** Two remnants had 190 and 123 particles, where a direct unbinding that begins elsewhere settles at 182 and 118, in frames that are 5 km/s away. We guessed that our search, which ends once two frames bind the same mass within 1%, had stopped early.
+Demanding too that the nucleus rests in the frame within its standard error, or half of that, changed neither, so we took it out. Going on until the mass does not change at all gives 190 and 125.
 
 **What is left.** In 10 of 189 steps a query is still over 10 km/s off, or lists a second centre or group. Nine of these have a live halo of only 6,000 particles, each of which outweighs 10 to 50 stars and raises knots in the disc. `centres` then gives such a knot, which is the densest point.
 

@@ -171,8 +171,6 @@ class Unbinding {
   bool finished() const { return finished_ || rounds_ == kMaxRounds; }
   const Particles& remaining() const { return remaining_; }
   const Vector& nucleus_velocity() const { return nucleus_velocity_; }
-  // Whether the nucleus rests in the frame, within half the standard error of its velocity.
-  bool has_its_own_frame() const { return 4 * squared_distance(frame_, nucleus_velocity_) <= squared_error_; }
   BoundSystem system() const { return {remaining_, mass_of(remaining_), centre_, frame_}; }
 
  private:
@@ -195,7 +193,6 @@ class Unbinding {
   const std::optional<Vector> first_frame_;
   Vector frame_{};
   Vector nucleus_velocity_{};
-  double squared_error_ = INFINITY;  // Of that velocity. Heavy bodies are no sample, so theirs is not known.
   Vector centre_{};
   int rounds_ = 0;
   bool finished_ = false;
@@ -260,16 +257,10 @@ void Unbinding::find_nucleus() {
   const Core core = core_of(order, weights, kFewestInASystem), wider_core = core_of(order, weights, kFewestForVelocity);
   if (const Core nucleus = heavy_nucleus_of(grid, remaining_, heavy, core); !nucleus.members.empty()) {
     frame_ = heavy.mean(velocity);
-    squared_error_ = INFINITY;
     centre_ = nucleus.mean(position);
     return;
   }
   frame_ = wider_core.mean(velocity);
-  const Vector variances = wider_core.mean([&](size_t i, int axis) {
-    const double speed = velocity(i, axis) - frame_[axis];
-    return speed * speed;
-  });
-  squared_error_ = (variances[0] + variances[1] + variances[2]) / effective_count(wider_core.weights);
   centre_ = first_nucleus_of(grid, remaining_, core).mean(position);
 }
 
@@ -373,7 +364,7 @@ class FrameSearch {
   }
 
   // A frame is a guess, and what it has cost never returns. So all begin again in the frame that it has led to, until
-  // that changes nothing. Two frames may bind the same mass by chance, so the frame must stand still too.
+  // that changes nothing.
   BoundSystem settle(const Unbinding& first) const {
     if (first.remaining().empty() || has_nearly_all(mass_of(first.remaining()))) return first.system();
     std::optional<Unbinding> last(first);
@@ -382,7 +373,7 @@ class FrameSearch {
       if (next.remaining().empty()) break;
       const auto [less, more] = std::minmax({mass_of(last->remaining()), mass_of(next.remaining())});
       last.emplace(next);
-      if (next.has_its_own_frame() && less >= kNearlyAll * more) break;
+      if (less >= kNearlyAll * more) break;
     }
     return last->system();
   }
