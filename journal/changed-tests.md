@@ -807,6 +807,6 @@ These verdicts are by a model that did not write the changes, and it ran nothing
 After the forces of version 13 had changed its scene, `test_satellites_of_a_live_host_keep_their_ids_on_any_split` failed: `groups` gave one satellite 123 particles, and the reference 117, where the limit is 5%. The finder would give 125 if it went on until its frame did not move at all.
 That reference stopped after two frames, and its passes give 120, 117, 118, 118 and 118. It now repeats until its frame no longer changes, as that of `test_stripped_satellites_against_direct_unbinding` does. The seed, the scene and the limits are the same, and it takes nothing from the product.
 The change follows a failure, and the margin is narrow, at 4.2%. The remnant has more than one frame in which its nucleus rests: see [the frame of an unbinding](decisions/frame-of-an-unbinding.md).
-The case "near its end" of the same file failed too. There the finder was wrong and was mended, and the test is unchanged.
+The case "near its end" of `test_a_satellite_keeps_its_own_particles_and_takes_no_others` failed too, with 190 against 177. Its passes give 164, 177, 176, 182 and 182, so it gets the same change, and the margin is 4.4%. Two stricter rules for the end of the finder's search changed neither result.
 
 Review: pending

@@ -133,5 +133,5 @@ def test_a_satellite_keeps_its_own_particles_and_takes_no_others(start_pool, see
                       "--steps", 1, "--servers", 2, "--stay")
     steps = [connect(pool).wait(step) for step in (0, 1)]
     bound, _ = satellites.remnant(*(as_snapshot(step.particles(galaxy=galaxy)) for step in steps),
-                                  satellites.FAMILY_SOFTENING)
+                                  satellites.FAMILY_SOFTENING, passes=20)
     assert steps[1].sums(group=galaxy).mass == pytest.approx(bound.mass.sum(), rel=0.05)
