@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cluster/catalog/config_check.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/member_key.h"
@@ -9,6 +11,22 @@
 #include "store/wire.h"
 
 namespace driftwell {
+namespace {
+
+// An election takes the longest history, so a member that is away may bring back a commit that no other has.
+bool has_every_member(const Plan& plan, const pb::ClusterConfig& config) {
+  return std::ranges::all_of(
+      config.members(), [&](const pb::MemberEntry& member) { return plan.parents.contains(id_of(member.server())); });
+}
+
+// For a run of which this epoch takes no steps. Its holds reach beyond its history, for the sake of steps under way.
+// What earlier epochs have stored there is not committed, and may fill the very room for which the run waits.
+void let_uncommitted_steps_go(Retention& retention, const pb::Run& run, Step end) {
+  const Step last = end.value > run.first_step() ? end - 1 : Step{run.first_step()};
+  for (StepRange& held : retention.runs.at(run.id()).held) held.last = std::min(held.last, last);
+}
+
+}  // namespace
 
 void CommitFollower::accepted() {
   // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
@@ -25,21 +43,29 @@ void CommitFollower::committed(const pb::Append& append) {
   for (const auto& [run, end] : ends)
     parts_.retention_window.shown(run, history_of(parts_.publisher.draft().histories, run), context_.now());
   const Version stored = from_wire(append.stored());
-  is_new ? retain(config, stored) : parts_.store_worker.retain_with(stored);
+  if (is_new) {
+    Retention retention = retention_for(config, stored);
+    const pb::Run& run = active_run(config);
+    if (run.id() != 0 && run.id() == session()->blocked_run() && has_every_member(*session()->plan(), config))
+      let_uncommitted_steps_go(retention, run, ends.at(run.id()));
+    parts_.store_worker.retain(std::move(retention));
+  } else {
+    parts_.store_worker.retain_with(stored);
+  }
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session()->clear_blocked_reason();
   publish();
 }
 
 // The store keeps the holds of a committed configuration, and this server's floor.
-void CommitFollower::retain(const pb::ClusterConfig& committed, const Version& stored) {
+Retention CommitFollower::retention_for(const pb::ClusterConfig& committed, const Version& stored) const {
   Retention retention = store_retention(committed, stored);
   add_floors(retention, metadata_.floor(), committed, metadata_.histories());
-  parts_.store_worker.retain(std::move(retention));
+  return retention;
 }
 
 void CommitFollower::make_room(ServerId from, const pb::ClusterConfig& config) {
   const std::string why = check_runs(metadata_.committed_config(), config, context_.signatures);
-  if (why.empty()) return retain(config, {});
+  if (why.empty()) return parts_.store_worker.retain(retention_for(config, {}));
   spdlog::warn("Refused the cluster configuration in a redirect from {}: {}", name_and_lab(*metadata_.config(), from),
                why);
   context_.event("configuration refused");

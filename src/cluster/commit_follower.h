@@ -33,7 +33,7 @@ class CommitFollower {
   void publish();
 
  private:
-  void retain(const pb::ClusterConfig& committed, const Version& stored);
+  Retention retention_for(const pb::ClusterConfig& committed, const Version& stored) const;
   Session* session() const { return roles_.session(); }
 
   const Parts parts_;

@@ -30,12 +30,15 @@ constexpr uint64_t kMaxTightChangesAfterAVisit = 17;
 constexpr uint64_t kMaxVisitedBytesPerParticle = 100;
 
 // The first, and as many more as can share its file.
-std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
+std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices, const Disk::Space& space) {
+  // A base takes its room before it frees any, and a full disk may have that only for a small one.
+  if (room_on(space) == DiskRoom::full)
+    std::ranges::stable_sort(slices, {}, [](const SliceInfo& slice) { return slice.tally.count; });
   uint64_t particles = 0;
   size_t taken = 0;
   for (; taken < slices.size(); ++taken) {
     particles += slices[taken].tally.count;
-    if (taken > 0 && particles > kSharedFileBytes / kPackedParticleBytes) break;
+    if (taken > 0 && particles > shared_file_bytes(space) / kPackedParticleBytes) break;
   }
   slices.resize(taken);
   return slices;
@@ -71,7 +74,7 @@ bool outgrows_tight_disk(const Catalog& catalog, const Retention& retention, con
   if (catalog.bytes_freed_by_a_base(entry, retention) > most_bytes) return true;
   const Version& version = entry.info.version;
   const uint64_t depth = catalog.depth(entry);
-  if (depth <= kMaxTightChanges) return false;
+  if (depth <= (room == DiskRoom::full ? 0 : kMaxTightChanges)) return false;
   const std::set<Step>& visited = retention.runs.at(version.run).visited;
   const auto visit = visited.lower_bound(version.step - std::min(depth, kMaxTightChangesAfterAVisit));
   return visit == visited.end() || *visit >= version.step;
@@ -118,8 +121,9 @@ std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retent
   return std::nullopt;
 }
 
-std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention, DiskRoom room,
-                                                const Version& from) const {
+std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
+                                                const Disk::Space& space, const Version& from) const {
+  const DiskRoom room = room_on(space);
   const std::optional<StepRange> renewing = steps_that_renew_bases(retention);
   for (auto at = catalog.versions().lower_bound(from); at != catalog.versions().end(); ++at) {
     const auto& [version, slices] = *at;
@@ -148,7 +152,7 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
         if (is_too_large || catalog.depth(entry) > max_depth) due.push_back(entry.info);
       }
     }
-    if (!due.empty()) return one_file_of(std::move(due));
+    if (!due.empty()) return one_file_of(std::move(due), space);
   }
   return {};
 }

@@ -11,14 +11,18 @@
 
 namespace driftwell {
 
-// Bases smaller than this share a file and a sync. A sync costs about as much as writing this many bytes.
-constexpr uint64_t kSharedFileBytes = 1 << 20;
+// A file is deleted whole, so a small disk needs small ones. Only a single base or batch may make one larger than this.
+inline uint64_t largest_file_on(const Disk::Space& space) { return space.capacity / 64; }
+// Bases share a file and a sync up to this size. A sync costs about as much as writing a megabyte.
+inline uint64_t shared_file_bytes(const Disk::Space& space) {
+  return std::min<uint64_t>(1 << 20, largest_file_on(space));
+}
 
 enum class DiskRoom {
   ample,
   tight,       // The logs of visited steps are worth compacting.
   very_tight,  // So is the log of the newest steps.
-  full         // The run may be waiting for this disk, so every log that a base would shrink is compacted.
+  full         // The run may be waiting for this disk, so even the shortest of those logs is compacted.
 };
 
 DiskRoom room_on(const Disk::Space& space);
@@ -36,7 +40,7 @@ class CompactionSchedule {
   explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
 
   // One large slice, or several small ones of one version, or none if no compaction is due from that version on.
-  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room,
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, const Disk::Space& space,
                               const Version& from = {}) const;
   // As Store::kept_steps_renew_bases, for the run of `retention.committed`. They are compacted while still recent.
   std::optional<StepRange> steps_that_renew_bases(const Retention& retention) const;

@@ -155,6 +155,7 @@ bool Session::follow_plan(const pb::StepPlan& step_plan, const Layout& layout, c
   if (Epoch{start.version().epoch()} == epoch_) parts_.context.net.overlay.expect_bulk(own_backups(layout));
   opened_ = parts_.context.now();
   blocked_reason_ = {start.waiting(), {start.waiting_for().begin(), start.waiting_for().end()}};
+  if (!start.has_run()) blocked_run_ = start.version().run();
   return true;
 }
 

@@ -47,6 +47,8 @@ class Session {
   Instant last_heard() const;
   std::shared_ptr<const Plan> plan() const;
   const BlockedReason& blocked_reason() const { return blocked_reason_; }
+  // The run with which the epoch has opened, if the epoch takes no steps of it. Otherwise 0.
+  RunId blocked_run() const { return blocked_run_; }
   PoolPace::Runs runs() const;
   // For how long the step under way has kept this server busy, at most, among the runs that set the pace.
   double busy_s() const;
@@ -99,6 +101,7 @@ class Session {
   FailureReports failure_reports_;
 
   BlockedReason blocked_reason_;
+  RunId blocked_run_ = 0;
   std::optional<pb::Append> uncommitted_;
   std::shared_ptr<const Plan> committed_plan_;
   Instant opened_{};

@@ -48,6 +48,10 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
                                                         step >= progress.recovery_step.value_or(Step{UINT64_MAX}));
     const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
     entry.may_drop_spares = step < oldest_recent[run.id()] && !is_in_use && !is_irreplaceable && entry.copies > 1;
+    // Epochs that full disks have cut short leave several versions of the newest step, and an epoch without a start
+    // may be waiting for their room.
+    entry.needs_only_one_version = run.id() == epoch.run && !epoch.start && step.value > run.first_step() &&
+                                   step + 1 == history_of(inputs.histories, run.id()).end();
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 

@@ -69,6 +69,7 @@ class RepairPlanner {
     // Of several whole versions only the safest is repaired. Without a whole one every slice is, as the rest may
     // return.
     std::vector<HeldSlices> partial;
+    std::vector<HeldSlices> less_safe;
     std::optional<HeldSlices> safest;
     const auto& [run, number] = step;
     const auto end = versions_.upper_bound({run, number, Epoch{UINT64_MAX}});
@@ -76,9 +77,10 @@ class RepairPlanner {
       std::optional<HeldSlices> whole = whole_slices(version->second.listings, {wanted.count, wanted.digest});
       if (!whole) {
         partial.push_back(listed_slices(version->second.listings));
-      } else if (!safest || copies_of(*whole) >= copies_of(*safest)) {
-        safest = std::move(whole);
+        continue;
       }
+      if (!safest || copies_of(*whole) >= copies_of(*safest)) std::swap(safest, whole);
+      if (whole) less_safe.push_back(std::move(*whole));
     }
     bool complete = safest.has_value();
     if (safest) {
@@ -98,8 +100,11 @@ class RepairPlanner {
       plan_.short_of_copies.insert(step);
     }
     if (complete) plan_.complete.insert(step);
-    if (complete && wanted.may_drop_spares) {
+    if (complete && (wanted.may_drop_spares || wanted.needs_only_one_version)) {
       for (const HeldSlices& slices : partial) drop_from_tight_disks(slices);
+    }
+    if (complete && wanted.needs_only_one_version) {
+      for (const HeldSlices& slices : less_safe) drop_from_tight_disks(slices);
     }
     const bool is_short = !safest || plan_.copies[step] < wanted.copies;
     if (is_short && wanted.rank != Rank::served) plan_.lacking_bytes.try_emplace(step);
@@ -295,8 +300,8 @@ class RepairPlanner {
     }
   }
 
-  void drop_from_tight_disks(const HeldSlices& partial) {
-    for (const auto& [id, slice] : partial) {
+  void drop_from_tight_disks(const HeldSlices& version) {
+    for (const auto& [id, slice] : version) {
       for (const ServerId holder : slice.holders) {
         if (inventory_.at(holder).used_share <= kTightShare) continue;
         pb::RepairOrders::Order& order = *plan_.tidying[holder].add_orders();

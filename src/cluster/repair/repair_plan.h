@@ -27,6 +27,8 @@ struct WantedStep {
   bool is_awaited = false;        // A client, a branch, a replay or a new checkpoint waits to hear of its copies.
   std::vector<RunStep> branches;  // These runs need a copy of it under these numbers: as a first step, or a lost one.
   bool is_put_off = false;        // No copy is made yet, since the absent holders will probably return first.
+  // No plan counts on any version of it. So once one has its copies, tight disks drop the others.
+  bool needs_only_one_version = false;
 };
 
 struct InventoryEntry {

@@ -55,7 +55,7 @@ class Server {
     retention_ = retention;
     for (bool has_more = true; has_more;) {
       catalog_.prune(retention_);
-      const auto due = CompactionSchedule(kStepsBetweenBases).next(catalog_, retention_, room_on(space()));
+      const auto due = CompactionSchedule(kStepsBetweenBases).next(catalog_, retention_, space());
       for (const SliceInfo& info : due) write(info.slice, info.version.step, true);
       has_more = !due.empty();
     }
