@@ -375,6 +375,11 @@ void Overlay::tick() {
   health_.expect_stalls(network_.expected_stalls());
   for (const ServerId server : health_.tick()) probe(server);
   std::erase_if(ways_back_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
+  // The link that such a detour replaces is still being probed, and its first answer ends the detour.
+  for (auto& [server, detour] : detours_) {
+    if (is_broken(server) && can_forward(detour.hop) && !slow_servers_.contains(detour.hop))
+      detour.expires = std::max(detour.expires, health_.last_answer(server) + kLearnedRouteLasts);
+  }
   std::erase_if(detours_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   for (const auto& [server, detour] : detours_) {
     if (links_.contains(server)) keep_warm(server, is_closed(server) ? kKeepaliveRetry : kProbeEvery);
@@ -395,7 +400,11 @@ void Overlay::probe(ServerId server) {
 
   // A peer is never dialled just because it is silent: a leader that is only slow would be dialled by everyone.
   if (hop != server && links_.contains(server)) try_route(server, server);
-  const auto suits = [&](ServerId other) { return other != server && other != hop && can_forward(other); };
+  const auto could = [&](ServerId other) { return other != server && other != hop && can_forward(other); };
+  const auto is_quick = [&](ServerId other) { return could(other) && !slow_servers_.contains(other); };
+  const bool can_choose =
+      health_.silence(server) < kSilenceOfALostRoute / 2 && std::ranges::any_of(group_and_gateways_, is_quick);
+  const auto suits = [&](ServerId other) { return can_choose ? is_quick(other) : could(other); };
   const uint64_t draw = random_();
   const Group& candidates = draw % 3 == 0 ? group_and_gateways_ : topology_.group_of(draw % 3 == 1 ? server : self());
   ServerId forwarder = first_in(candidates, random_() % (candidates.size() + 1), suits);

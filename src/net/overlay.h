@@ -91,6 +91,8 @@ class Overlay {
   // Links to the `neighbours` are kept warm too.
   void set_active(const std::vector<ServerId>& active, std::vector<ServerId> neighbours);
   bool is_active(ServerId server) const;
+  // A detour may have to carry whole slices, so it goes through one of these only if the others have not helped.
+  void set_slow_servers(std::set<ServerId> servers) { slow_servers_ = std::move(servers); }
   // A server that fails the test may not forward packets or make calls, and its channels are ignored. It may probe,
   // respond to calls and send datagrams, which is enough to join. Until the first call, every server passes.
   void require_enrolment(std::function<bool(ServerId)> is_enrolled) { is_enrolled_ = std::move(is_enrolled); }
@@ -112,6 +114,8 @@ class Overlay {
 
   // The server to which a packet for `to` would be handed now.
   ServerId next_hop(ServerId to) const;
+  // Whether packets for that server go round its broken link, and it answers them.
+  bool has_sound_detour(ServerId server) const { return detours_.contains(server) && !health_.is_suspect(server); }
   // Whether a packet has lately come straight from that server.
   bool is_connected(ServerId server) const;
   // Whether a packet has lately come from that server by any route, which can then be taken in reverse.
@@ -203,6 +207,7 @@ class Overlay {
   Instant groups_settled_{};
   absl::flat_hash_map<ServerId, Instant> active_since_;  // Empty while all members are active.
   std::vector<ServerId> neighbours_;
+  std::set<ServerId> slow_servers_;
   std::vector<ServerId> group_and_gateways_;
   std::vector<ServerId> bulk_peers_;
   std::map<ServerId, double> recent_bytes_;

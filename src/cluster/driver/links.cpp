@@ -75,11 +75,12 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
     }
   }
 
-  // This server forwards packets into its group, and those for a peer that it cannot reach are lost.
+  // This server forwards packets into its group, and those for a peer that it cannot reach by any way are lost.
   const net::Topology& topology = overlay.topology();
   for (const ServerId peer : overlay.broken_links(health::kUnwatchedSilence * timeout)) {
     const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
     if (!same_group || topology.groups().size() == 1 || std::ranges::count(known_as_broken_, peer) > 0) continue;
+    if (overlay.has_sound_detour(peer)) continue;
     if (std::ranges::count(overlay.broken_links(health::kUnwatchedSilence * timeout + grace_(peer, {})), peer) > 0)
       add_silent(peer, false);
   }

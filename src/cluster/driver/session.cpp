@@ -149,6 +149,11 @@ bool Session::follow_plan(const pb::StepPlan& step_plan, const Layout& layout, c
   for (const pb::Commit& commit : step_plan.finished()) parts_.metadata.note_finished(commit);
   for (const pb::Contact& contact : step_plan.contacts()) parts_.context.meet(contact);
   if (!before || before->plan->parents != layout.plan->parents) announce_active_servers(layout);
+  std::set<ServerId> resting;
+  for (const auto& [server, parent] : layout.plan->parents) {
+    if (!std::ranges::binary_search(layout.workers, server)) resting.insert(server);
+  }
+  parts_.context.net.overlay.set_slow_servers(std::move(resting));
   if (before != &layout) watch_neighbours();
   if (before) return true;
   const pb::StepPlan::Start& start = step_plan.start();
