@@ -15,10 +15,19 @@ constexpr size_t kLandmarksPerServer = 2048;
 // A guess, which the balancer corrects when it next tries the server.
 constexpr double kStragglerSpeed = 0.1;
 
-std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers) {
-  const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
-  std::vector<Key> sample(size);
-  for (size_t i = 0; i < size; ++i) sample[i] = key_of(model.landmark(grid, i * model.blocks() / size), 0);
+// Where each particle stands for many, each is a landmark. A large run has hundreds of blocks for each server, and the
+// few blocks of its stand-in would give it far rougher cuts.
+std::vector<Key> sample_of(const Model& model, const Physics& physics, size_t servers, uint64_t particle_weight) {
+  std::vector<Key> sample;
+  if (particle_weight > 1) {
+    Particles all;
+    for (size_t block = 0; block < model.blocks(); ++block) model.generate(physics, block, all);
+    for (size_t i = 0; i < all.size(); ++i) sample.push_back(key_of(all.get(i).position, all.id[i]));
+  } else {
+    const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
+    for (size_t i = 0; i < size; ++i)
+      sample.push_back(key_of(model.landmark(physics.grid, i * model.blocks() / size), 0));
+  }
   std::sort(sample.begin(), sample.end());
   return sample;
 }
@@ -107,7 +116,8 @@ Planned Planner::open(const pb::Run& run, const WorkerSet& worker_set, const std
   const std::set<ServerId> distrusted = distrusted_in(worker_set);
   if (!found) {
     const auto model = Model::parse(run.model());
-    const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, worker_set.servers.size());
+    const std::vector<Key> sample =
+        sample_of(*model, from_wire(run.physics()), worker_set.servers.size(), particle_weight_);
     Plan plan = balancer_->first_plan(worker_set, sample, particle_weight_ * model->count());
     require_trusted_owners(distrusted, plan);
     return asking_for_preview(whole_plan(std::move(plan)));
