@@ -38,6 +38,14 @@ int Clients::await_sums(Host& host, RunRecord& run, uint64_t step, Duration limi
   return *status;
 }
 
+HttpResponse Clients::await_answer(Host& host, RunRecord& run, uint64_t step) {
+  const auto answer = std::make_shared<std::optional<HttpResponse>>();
+  ask(host, {&run, run_id_text(run.id()), std::to_string(step)},
+      [answer](const HttpResponse& response) { *answer = response; });
+  require(world_.timeline.run(30s, [&] { return answer->has_value(); }), "{} does not answer", host.name());
+  return **answer;
+}
+
 // Those that are behind are preferred, and above all one that still believes that it leads. A paused server gets
 // requests too, and answers them from its old view when it wakes.
 Host* Clients::choose_host() {

@@ -17,6 +17,8 @@ class Clients {
   void ask_about(
       Host& host, RunRecord& run, uint64_t step,
       std::function<void(const HttpResponse&)> done = [](const HttpResponse&) {});
+  // The same, and it waits for the answer.
+  HttpResponse await_answer(Host& host, RunRecord& run, uint64_t step);
   // The same for its sums, and lets time pass until the answer comes. Returns its status, or 0 if the time is up.
   int await_sums(Host& host, RunRecord& run, uint64_t step, Duration limit);
   // Ends the requests. In a pool that has healed, each of these servers must give a 200 for the run's latest step and a

@@ -12,6 +12,8 @@
 
 namespace driftwell::sim {
 
+constexpr size_t kMaxPeers = 128;  // As promised for a pool of any size.
+
 class Contacts {
  public:
   // A first contact is mostly quick, and takes `slowest` at worst.

@@ -6,7 +6,6 @@
 namespace driftwell::sim {
 namespace {
 
-constexpr size_t kMaxPeers = 128;
 constexpr Duration kLongAbsence = 12s;
 constexpr Duration kTimeToRejoin = 25s;
 constexpr Duration kTimeToStart = 150s;

@@ -141,6 +141,13 @@ void Faults::give_empty_disks(const Group& group) {
   }
 }
 
+void Faults::destroy(Host& host) {
+  referee_.note_damage({host.id}, false);
+  host.wanted = false;
+  host.removed = true;
+  host.crash();
+}
+
 void Faults::fill_all_disks_to(double share) {
   referee_.storage().note_full_disks();
   for (Host* host : wanted()) fill_to(host->disk, share);

@@ -25,6 +25,8 @@ class Faults {
   void give_empty_disks(const std::vector<Host*>& group);
   // Does nothing, and returns false, if that is more damage than the promises cover.
   bool empty_disks_if_covered(const std::vector<Host*>& group);
+  // The server never comes back, and neither does its disk.
+  void destroy(Host& host);
   void fill_all_disks_to(double share);
   // One of its snapshots, digests or series. The scenario must have `file_faults`.
   void rot_a_file(Host& host);

@@ -236,6 +236,7 @@ void Operator::insist_on(RunRecord& run) {
   }
   *command.mutable_submit()->mutable_run() = run.job.run;
   command.mutable_submit()->set_replace(run.replaces != 0);
+  command.mutable_submit()->set_is_reversible(run.is_reversible);
   command.set_run(run.replaces);
   ask_and_listen(command, [this, &run, asked = world_.timeline.now()](const pb::Reply& reply) {
     if (reply.message().find("MB of disk space") != std::string::npos && referee_.is_judging() &&

@@ -25,9 +25,10 @@ struct RunRecord {
   Reference reference;
   std::vector<Instant> first_shown;  // Of each step, from the run's first.
   RunId replaces = 0;
-  bool given_up = false;     // The operator has asked to delete it, or was told that its submission is refused.
-  bool is_listed = false;    // Some server has shown that the pool accepted it.
-  uint64_t intact_from = 0;  // No copy of this or a later step has been destroyed.
+  bool is_reversible = false;  // The run that it replaces can be brought back.
+  bool given_up = false;       // The operator has asked to delete it, or was told that its submission is refused.
+  bool is_listed = false;      // Some server has shown that the pool accepted it.
+  uint64_t intact_from = 0;    // No copy of this or a later step has been destroyed.
   // Of the steps that had been shown when a server first showed the run as deleted. It may compute a few more.
   uint64_t end_at_deletion = UINT64_MAX;
 };

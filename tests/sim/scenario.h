@@ -64,6 +64,7 @@ struct Scenario {
   bool steady_clocks = false;  // They all keep true time, so that what servers promise can be checked closely.
   bool routed = false;         // However few they are, the servers stand in groups and pass packets on.
   Store::Options store;
+  std::optional<uint64_t> disk_bytes;  // Of each server, until everything heals.
   Duration job_time = 40ms;
   bool has_small_pieces = false;  // Of a backlog. A third of all seeds have them anyway.
   Duration between_labs = 1ms;

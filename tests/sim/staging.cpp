@@ -13,13 +13,15 @@
 #include "query/watch.h"
 #include "store/wire.h"
 #include "tests/sim/consensus_situations.h"
+#include "tests/sim/enrolment_situations.h"
 #include "tests/sim/guest_situations.h"
+#include "tests/sim/shortage_situations.h"
 #include "tests/sim/side_run_situations.h"
 
 namespace driftwell::sim {
 namespace {
 
-class Stage : Actors {
+class Stage : public Actors {
  public:
   explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
 
@@ -1738,7 +1740,7 @@ class Stage : Actors {
 };
 
 struct Situation {
-  void (Stage::*play)();
+  std::function<void(Stage&)> play;
   void (*prepare)(Scenario&) = [](Scenario&) {};
   bool serves_requests = true;
 };
@@ -1895,6 +1897,12 @@ void found_one_by_one(Scenario& scenario) {
   scenario.submit_after = 12s;
 }
 
+template <size_t kMembers, uint64_t kDiskBytesPerParticle>
+void set_up_small_disks(Scenario& scenario) {
+  set_up_labs(scenario, kMembers, 0);
+  prepare_small_disks(scenario, kDiskBytesPerParticle);
+}
+
 const std::map<std::string, Situation>& situations() {
   static const std::map<std::string, Situation> kSituations{
       {"old-disks-in-two-labs",
@@ -1926,6 +1934,7 @@ const std::map<std::string, Situation>& situations() {
           for (size_t i = 4; i < scenario.servers.size(); ++i)
             scenario.servers[i].set_lab(fmt::format("lab{}", i < 6 ? i - 3 : 0));
         }}},
+      {"mass-enrolment", {enrol_during_a_run, prepare_mass_enrolment, false}},
       {"wave-of-joins",
        {&Stage::crash_during_a_wave_of_joins, [](Scenario& scenario) { set_up_labs(scenario, 3, 3); }}},
       {"split-during-a-change",
@@ -2032,6 +2041,24 @@ const std::map<std::string, Situation>& situations() {
           scenario.servers.resize(scenario.members);
           scenario.job.run.set_keep_every(1);
         }}},
+      {"overfilled-after-losses", {lose_all_but_three, set_up_small_disks<6, 133>}},
+      {"reader-after-three-losses", {read_after_losing_all_but_three, set_up_small_disks<6, 133>}},
+      {"reader-after-two-losses", {read_after_losing_all_but_three, set_up_small_disks<5, 168>}},
+      {"late-reader", {read_shown_steps_late, set_up_small_disks<4, 333>}},
+      {"replay-beside-a-large-run",
+       {replay_beside_a_large_run,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 3, 0);
+          prepare_tight_memory(scenario);
+        }}},
+      {"minutes-of-kept-steps-lost",
+       {lose_minutes_of_kept_steps,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 7, 0);
+          prepare_many_kept_steps(scenario);
+        }}},
+      {"submitters-run-brought-back",
+       {bring_back_a_submitters_run, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
@@ -2080,6 +2107,9 @@ void prepare_situation(const std::string& name, Scenario& scenario) {
 
 bool serves_requests_in(const std::string& name) { return situations().at(name).serves_requests; }
 
-void stage_situation(const std::string& name, const Actors& actors) { (Stage(actors).*situations().at(name).play)(); }
+void stage_situation(const std::string& name, const Actors& actors) {
+  Stage stage(actors);
+  situations().at(name).play(stage);
+}
 
 }  // namespace driftwell::sim

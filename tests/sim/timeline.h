@@ -76,4 +76,10 @@ class Timeline {
   uint64_t fingerprint_ = 0;
 };
 
+// For a promise that an open bug breaks. The breach is counted and the seed goes on, so that all else is still checked.
+// A test in tests/known_issues looks for that count.
+inline void expect(Timeline& timeline, bool holds, const std::string& breach) {
+  if (!holds) timeline.count("stage", "(known issue) " + breach);
+}
+
 }  // namespace driftwell::sim

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/consensus/succession.h"
 #include "tests/sim/day/modelled_gravity.h"
 
 namespace driftwell::sim {
@@ -23,6 +24,11 @@ Options simulation_options(const DayOptions& options) {
           .real_particles_per_server = options.particles_per_server,
           .calm = true,
           .day = true};
+}
+
+double count_in(const Plan& plan, size_t slice) {
+  const Key* end = slice + 1 < plan.slices.size() ? &plan.slices[slice + 1].from : nullptr;
+  return modelled_world().count_between(plan.slices[slice].from, end);
 }
 
 }  // namespace
@@ -152,8 +158,7 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
     }
     if (std::ranges::count(slice.backups, host.id) > 0) duties.backed_up.insert(slice.id);
     if (slice.owner != host.id) continue;
-    const double count =
-        modelled_world().count_between(slice.from, i + 1 < plan.slices.size() ? &plan.slices[i + 1].from : nullptr);
+    const double count = count_in(plan, i);
     owned += count;
     if (backed_up.contains(slice.id)) taken_over += count;
   }
@@ -174,7 +179,11 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
 void Day::take_kick(ServerId server) {
   auto& steps = duties_.at(server).steps;
   if (steps.empty()) return;  // The job is left over from an earlier epoch.
-  const Host& host = *std::ranges::find(world_.hosts, server, &Host::id);
+  Host& host = *std::ranges::find(world_.hosts, server, &Host::id);
+  if (server == to_pause_) {
+    to_pause_ = 0;
+    timeline_.after({}, [this, &host] { pause(host); });
+  }
   host.core->on_job_end = [this, &host, step = steps.front()] {
     timetable_.computed(step.first, fmt::format("{}, of speed {:.2f} over {:.2f}, with {}", host.name(),
                                                 host.core->speed, host.core->slowness, step.second));
@@ -232,11 +241,13 @@ Fabric::Cut Day::choose_dead_links() {
     }
     return cut;
   }
+  const Host& leader = *std::ranges::find(world_.hosts, world_.hosts.front().view()->leader, &Host::id);
+  const bool is_leaders = options_.worst_case && options_.dead_links == DeadLinks::fading_lab;
   for (size_t i = 0; i < world_.hosts.size(); ++i) {
     const Host& host = world_.hosts[i];
     if (options_.dead_links == DeadLinks::scattered) {
       if (i % 4 >= 2) (i % 4 == 2 ? cut.from : cut.to).insert(host.id);
-    } else if (host.server.lab() == "lab1") {
+    } else if (host.server.lab() == (is_leaders ? leader.server.lab() : "lab1")) {
       cut.from.insert(host.id);
     } else if (host.server.lab() == "lab2" || options_.dead_links == DeadLinks::fading_lab) {
       cut.to.insert(host.id);
@@ -258,8 +269,26 @@ void Day::cut_links() {
   }
 }
 
+Host& Day::costliest_follower() {
+  const std::shared_ptr<const PoolView> view = world_.hosts.front().view();
+  const auto host_of = [&](ServerId id) -> Host& { return *std::ranges::find(world_.hosts, id, &Host::id); };
+  std::map<std::pair<ServerId, ServerId>, double> load_times;  // By owner and backup.
+  for (size_t i = 0; i < view->plan->slices.size(); ++i) {
+    const SlicePlan& slice = view->plan->slices[i];
+    if (is_voter(*view->config, slice.owner) || slice.owner == view->leader || slice.backups.empty()) continue;
+    const ServerId backup = slice.backups.front();
+    load_times[{slice.owner, backup}] += count_in(*view->plan, i) / host_of(backup).core->speed;
+  }
+  return host_of(std::ranges::max_element(load_times, {}, [](const auto& entry) { return entry.second; })->first.first);
+}
+
 void Day::pause_once() {
-  Host* host = &full_speed_follower();
+  if (!options_.worst_case) return pause(full_speed_follower());
+  to_pause_ = costliest_follower().id;
+}
+
+void Day::pause(Host& paused) {
+  Host* host = &paused;
   fmt::print("{:8.1f} * {} is paused for {} s\n", seconds(now()), host->name(), options_.pause_s);
   timetable_.fault_without_excuse();
   host->pause();

@@ -39,6 +39,9 @@ struct DayOptions {
   size_t guests_at_once = 1;
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;
+  // That pause strikes the follower whose slices take longest to load, and only as it is about to finish a step.
+  // A lab that fades is the leader's.
+  bool worst_case = false;
   double dead_links_at_s = 0;  // From the submission. A server then loses its links to those that back up its slices.
   DeadLinks dead_links = DeadLinks::backups;
 };
@@ -72,7 +75,9 @@ class Day {
   void exchange_guests();
   void strike();
   Host& full_speed_follower();
+  Host& costliest_follower();
   void pause_once();
+  void pause(Host& host);
   Fabric::Cut choose_dead_links();
   void cut_links();
   void print_upkeep(int span_s) const;
@@ -91,6 +96,7 @@ class Day {
   std::set<ServerId> struck_;
   std::map<ServerId, Core*> cores_;
   std::deque<Host*> guests_;  // The oldest first.
+  ServerId to_pause_ = 0;  // At its next kick.
   std::mt19937_64 wander_random_{options_.seed};
   std::map<ServerId, balance::HostLoad> host_loads_;
 };

@@ -67,6 +67,7 @@ int main(int argc, char** argv) {
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
   app.add_option("--pause", options.pause_s, "Pause one server for so many seconds, which excuses no epoch");
   app.add_option("--pause-at", options.pause_at_s, "Seconds from the submission until that pause");
+  app.add_flag("--worst-case", options.worst_case, "Pause the server, or fade the lab, that costs most");
   app.add_option("--dead-links-at", options.dead_links_at_s, "Seconds from the submission until some links die");
   const std::map<std::string, DeadLinks> kinds{{"backups", DeadLinks::backups},
                                                {"scattered", DeadLinks::scattered},
