@@ -145,7 +145,8 @@ def print_gaps(history):
         print(f"{len(each):8} {statistics.median(each):7.2f} {max(each):7.2f}  {name}")
 
 
-def main():
+def report():
+    """Checks the record that the command line names. Returns each promise's verdicts, and those that have none."""
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", metavar="FOLDER")
     parser.add_argument("--ic")
@@ -164,7 +165,15 @@ def main():
         print_gaps(history)
     statuses = collections.Counter(exchange["status"] for exchange in history.exchanges if exchange["kind"] != "status")
     print("\nQueries by HTTP status (0 for no answer):", dict(sorted(statuses.items())))
+    return verdicts, lacking
+
+
+def exit_status(verdicts, lacking):
     return 1 if lacking or any(any(each) for each in verdicts.values()) else 0
+
+
+def main():
+    return exit_status(*report())
 
 
 if __name__ == "__main__":

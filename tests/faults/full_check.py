@@ -4,13 +4,14 @@
     tests/faults/full_check.py FOLDER
 
 It takes any record of campaign.py or operations.py. One of `full_campaign.py --extra` gives it the most to check.
-It exits with 1 if either checker finds a broken promise.
+It exits with 1 if either checker finds a broken promise. All complaints are also saved in FOLDER/findings.json.
 """
 
 import bisect
 import collections
 import functools
 import hashlib
+import json
 import math
 import re
 import statistics
@@ -761,7 +762,8 @@ def main():
         return record.truth, [result for result, is_ours in zip(results, is_further) if not is_ours]
 
     reference.replay = replay
-    status = check.main()
+    basic, untested = check.report()
+    status = check.exit_status(basic, untested)
     print(f"\ncheck.py {'FAILED' if status else 'passed'}. The further promises:\n")
     for promise, verdicts in further_verdicts(record).items():
         further[promise] += verdicts
@@ -770,6 +772,8 @@ def main():
     if record.options.get("series") and not any(line["status"] == 200 for line in record.kind("awaited series")):
         further["P0 the further clients themselves work"].append("no client got a whole series")
     check.print_verdicts({promise: further[promise] for promise in sorted(further, key=lambda text: int(text.split()[0][1:])) if further[promise]})
+    complaints = {promise: list(filter(None, each)) for promise, each in {**basic, **further}.items() if any(each)}
+    (record.history.folder / "findings.json").write_text(json.dumps({"broken": complaints, "untested": untested}))
     broken = sorted({promise.split()[0] for promise, verdicts in further.items() if any(verdicts)})
     print(f"\n{len(record.history.events('fault'))} faults, {len(record.requests)} requests. check.py "
           f"{'FAILED' if status else 'passed'}. Further promises broken: {', '.join(broken) or 'none'}")

@@ -4,6 +4,7 @@ The faults of catalogue/rows.py are not among them: they need more than 32 serve
 They take a dozen cores and half an hour. tests/promises.md tells how to run those.
 """
 
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -57,6 +58,13 @@ def test_promises_hold(name, tmp_path):
 def test_no_shown_step_and_no_series_stays_unavailable(tmp_path):
     subprocess.run([sys.executable, HERE / "full_campaign.py", "--keep", tmp_path / "record", "--patient", "--series", "one",
                     "rot_slices", "fail_syncs", "return_on_old_disk", "--particles=5200"], check=True)
+
+
+@pytest.mark.timeout(3600)
+@pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"), reason="it needs DRIFTWELL_LONG_TESTS=1")
+def test_small_disks_cost_no_kept_step(tmp_path):
+    subprocess.run([sys.executable, HERE / "full_campaign.py", "--keep", tmp_path / "record", "--disk", "100MB", "several",
+                    "all", "--seed", "213"], check=True)
 
 
 def test_no_step_is_lost_or_recomputed_when_all_guests_vanish_with_their_disks(tmp_path):
