@@ -12,7 +12,7 @@ from support.stored_steps import (largest_run, lose, overfilled_pool, pool_of, r
 
 
 def test_a_step_that_a_status_shows_can_be_read_beside_a_run_that_fills_the_disks(tmp_path):
-    with overfilled_pool(tmp_path, "abc", "44MB", 134000) as labs:
+    with overfilled_pool(tmp_path, "abc", "44MB", 170000) as labs:
         labs.advance(20)
         step = status_of(labs)["step"]
         time.sleep(5)
@@ -105,6 +105,19 @@ def test_shown_steps_come_back_beside_an_oversized_run_after_a_third_of_the_serv
         labs.advance(3)
 
 
+def require_a_shown_step(labs):
+    """It may take longer than one request waits, but nothing else may be in its way."""
+    shown = status_of(labs)
+    wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks", 30)
+
+    def ask(name, path):
+        answer = labs.request(name, path)
+        assert answer.status == 200 or b"is being recomputed" in answer.body, answer.body
+        return answer
+
+    assert final_answer(labs, f"/v1/steps/{shown['step']}", ask)["digest"] == shown["digest"]
+
+
 def count_waits_for_room(labs):
     return sum(labs.log(name).read_text().count("the run waits for room") for name in labs.servers)
 
@@ -121,14 +134,15 @@ def test_a_reader_does_not_make_the_largest_run_wait_after_a_server_is_lost(tmp_
 def test_the_largest_run_need_not_make_way_for_a_reader_after_two_servers_of_five_are_lost(tmp_path):
     with pool_of(tmp_path, "abcde", "--disk", "25MB") as labs:
         submit_largest_run_and_lose(labs, "de")
-        assert b"no room" not in read_a_shown_step(labs).body
+        require_a_shown_step(labs)
         assert not any("the run waits for room meanwhile" in labs.log(name).read_text() for name in "abc")
 
 
 def test_a_shown_step_comes_back_beside_the_largest_run_after_three_servers_of_six_are_lost(tmp_path):
     with pool_of(tmp_path, "abcdef", "--disk", "25MB") as labs:
         submit_largest_run_and_lose(labs, "def")
-        assert b"no room to recompute" not in read_a_shown_step(labs).body
+        require_a_shown_step(labs)
+        labs.advance(3)
 
 
 def test_the_room_for_shown_steps_goes_neither_to_a_longer_run_nor_to_a_later_one(tmp_path):

@@ -110,10 +110,11 @@ def test_a_recheck_finds_the_first_wrong_step_and_its_advice_gives_the_true_run(
         add_faulty_server(labs)
         labs.operate("resume", "--steps", 100_000)
         wait_until(lambda: any(each["name"] == "d" and each["owned"] for each in status_of(labs)["servers"]), "work")
-        labs.advance(20)  # The status may show its share before its first step, and `late` is rounded down.
-        late = status_of(labs)["step"] // 10 * 10
+        labs.advance(10)
+        late = status_of(labs)["step"]
         labs.servers.pop("d").kill()
         labs.operate("revoke", "lab", "d")
+        labs.operate("query", "pin", "--step", late)  # The last kept step may be older than that server's first.
 
         verdict = labs.operate("recheck", check=False)
         shown = [digest for _, digest in get_json(labs, f"/v1/record?every=1&to={late}")["digests"]]
