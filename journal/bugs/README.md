@@ -733,3 +733,4 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A newcomer that had just been stopped let another lab get half of the votes](closed/stopped-newcomer-lends-its-vote.md)
 - [280 waiting runs kept servers from rejoining](closed/waiting-runs-freeze-the-pool.md)
 - [Two tests of the network failed by chance](closed/network-tests-failed-by-chance.md)
+- [A stalled stripe with no pieces left stopped its whole link for a minute](closed/stalled-stripe-blocked-its-link.md)

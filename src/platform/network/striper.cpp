@@ -61,8 +61,10 @@ void Striper::take_receipt(const Receipt& receipt) {
 }
 
 std::optional<Instant> Striper::unconfirmed_since(const Carrier& stripe) const {
-  const std::deque<Piece>& pieces = track_of(stripe).pieces;
-  return pieces.empty() ? std::nullopt : std::optional(pieces.front().sent);
+  const Track& track = track_of(stripe);
+  if (!track.pieces.empty()) return track.pieces.front().sent;
+  // Its pieces have gone another way, but what it holds of them has not been delivered.
+  return track.state == State::stalled ? std::optional(track.waiting_since) : std::nullopt;
 }
 
 bool Striper::is_watchful() const {
@@ -120,8 +122,11 @@ void Striper::look_at(Track& track, Instant now) {
   }
 
   const Duration round_trip = track.delivery.present_round_trip;
-  const bool is_late = !track.pieces.empty() && track.pieces.back().end > track.acknowledged &&
-                       now - track.waiting_since > round_trip + std::max(round_trip / 2, kLateAcknowledgement);
+  // A stripe's bytes take up the window even if the peer has confirmed their pieces, which it may have got twice.
+  const bool is_awaited =
+      is_link ? !track.pieces.empty() && track.pieces.back().end > track.acknowledged : track.outstanding() > 0;
+  const bool is_late =
+      is_awaited && now - track.waiting_since > round_trip + std::max(round_trip / 2, kLateAcknowledgement);
   if (retransmitted > 0 && now >= next_setback_) {
     ++setbacks_;
     next_setback_ = now + round_trip;

@@ -51,7 +51,7 @@ class Striper {
 
   // A stripe that has lost a packet is spared further pieces, since TCP would never again let its window grow quickly.
   bool is_spared(const Carrier& stripe) const { return track_of(stripe).state == State::spared; }
-  // When the oldest piece on it that has no receipt was sent.
+  // When the oldest piece on it that has no receipt was sent. Without one, since when it has been stalled, if it is.
   std::optional<Instant> unconfirmed_since(const Carrier& stripe) const;
 
   // In how many round trips any of the connections has lost packets.

@@ -158,6 +158,26 @@ TEST_F(StriperTest, ThePiecesOfAStalledConnectionGoAnotherWay) {
   }
 }
 
+// The peer can have those pieces by another way, if they were sent twice.
+TEST_F(StriperTest, AStalledStripeWhosePiecesAreConfirmedHoldsNothingUp) {
+  open_stripes(2);
+  push(Lane::step, 27'000);
+  striper_.send({}, outbox_, SIZE_MAX, now_);
+  arrive(link_);
+  for (Wire& stripe : stripes_) {
+    arrive(stripe);
+    stripe.acknowledged = 0;
+    stripe.is_stalled = true;
+  }
+  ASSERT_TRUE(has_all_come());
+  striper_.take_receipt(gatherer_.receipt());
+  for (int round = 0; round < 10; ++round) pass_round_trip();
+
+  push(Lane::step, 27'000);
+  EXPECT_LE(round_trips_until_all_has_come(), 10);
+  EXPECT_EQ(striper_.unconfirmed_since(stripes_.front()), Instant(1h)) << "so that it is given up in time";
+}
+
 TEST_F(StriperTest, AStripeThatHasLostAPacketGetsNoMorePieces) {
   open_stripes(2);
   ++stripes_.front().retransmissions;
