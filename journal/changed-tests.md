@@ -736,3 +736,10 @@ The test now also waits for that second line. It still asks once, and still dema
 - Two tests of `platform` and `test_a_download_turns_to_a_copy_at_once` hold their ports.
 
 Review: pending.
+
+## The query service's tests shared a scratch folder
+
+`LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.
+Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
+
+Review: pending.

@@ -18,6 +18,14 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
+// A service that starts deletes the answers in its scratch folder, so it must not share one with another process.
+struct OwnFolder {
+  OwnFolder() { std::filesystem::create_directories(path); }
+  ~OwnFolder() { std::filesystem::remove_all(path); }
+
+  const std::filesystem::path path = testing::TempDir() + fmt::format("driftwell-answers-{}", ::getpid());
+};
+
 constexpr RunId kReplay = 99;
 
 struct FixedQuota final : DiskQuota {
@@ -137,12 +145,13 @@ class QueryServiceTest : public testing::Test {
   TestExecutor executor{pool};
   LockstepThreads threads{pool};
   FixedQuota quota;
+  const OwnFolder scratch;
   QueryService service{pool[self],
                        executor,
                        threads,
                        store,
                        [this](const pb::Command& command, const auto& done) { act_as_leader(command, done); },
-                       {.scratch_folder = testing::TempDir(), .digests_folder = digests_folder, .disk_quota = &quota}};
+                       {.scratch_folder = scratch.path, .digests_folder = digests_folder, .disk_quota = &quota}};
   const std::vector<Route> routes = service.routes();
 };
 
