@@ -537,6 +537,13 @@ void Overlay::tend_links() {
   if (links_.size() != known_links) return;
   links_due_ = now + kKeepaliveRetry / 2;
   for (const ServerId server : group_and_gateways_) keep_detour(server);
+  if (topology_.groups().size() > 1) {
+    // Others' packets enter the group here, so it must be known whether a peer behind a broken link answers at all.
+    for (const ServerId server : topology_.group_of(self())) {
+      if (is_active(server) && is_broken(server) && now - health_.last_answer(server) >= kKeepaliveRetry)
+        send(server, Lane::control, plain_probe(), nullptr, {.awaits_answer = true});
+    }
+  }
   for (const ServerId server : neighbours_) {
     if (!contains(group_and_gateways_, server)) keep_detour(server);
   }

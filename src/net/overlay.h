@@ -114,8 +114,6 @@ class Overlay {
 
   // The server to which a packet for `to` would be handed now.
   ServerId next_hop(ServerId to) const;
-  // Whether packets for that server go round its broken link, and it answers them.
-  bool has_sound_detour(ServerId server) const { return detours_.contains(server) && !health_.is_suspect(server); }
   // Whether a packet has lately come straight from that server.
   bool is_connected(ServerId server) const;
   // Whether a packet has lately come from that server by any route, which can then be taken in reverse.

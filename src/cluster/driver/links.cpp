@@ -80,7 +80,7 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   for (const ServerId peer : overlay.broken_links(health::kUnwatchedSilence * timeout)) {
     const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
     if (!same_group || topology.groups().size() == 1 || std::ranges::count(known_as_broken_, peer) > 0) continue;
-    if (overlay.has_sound_detour(peer)) continue;
+    if (context_.now() - overlay.health().last_answer(peer) <= health::kUnwatchedSilence * timeout) continue;
     if (std::ranges::count(overlay.broken_links(health::kUnwatchedSilence * timeout + grace_(peer, {})), peer) > 0)
       add_silent(peer, false);
   }
