@@ -12,6 +12,13 @@ using Fault = Eligibility::Fault;
 // It takes this many stalled links before a prepare round's answers alone are held against a lab.
 constexpr size_t kMinStallsAgainstALab = 3;
 
+// Whether one server explains the delays that last. Earlier ones are then not held against its lab, or the leader's: a
+// run's first copies cause them on all links at once.
+bool is_one_server_at_fault(const DelayLedger& ledger, const ServerPlaces& places, ServerId leader) {
+  const std::optional<Culprit> culprit = blame(ledger.standing(), places, leader);
+  return culprit && !culprit->party.is_lab() && is_clearly_at_fault(*culprit, places);
+}
+
 }  // namespace
 
 HealthMonitor::HealthMonitor(Context& context, const std::optional<pb::Relief>& inherited)
@@ -170,11 +177,12 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, c
 std::set<ServerId> HealthMonitor::servers_of_stalling_lab() const {
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
   if (!culprit || !culprit->party.is_lab() || is_own_lab(culprit->party)) return {};
+  if (is_one_server_at_fault(ledger_, places_, context_.self)) return {};
   return is_clearly_at_fault(*culprit, places_) ? servers_to_relieve(*culprit) : std::set<ServerId>();
 }
 
 std::optional<pb::Relief> HealthMonitor::own_lab_at_fault() const {
-  if (has_fault_elsewhere_) return {};
+  if (has_fault_elsewhere_ || is_one_server_at_fault(ledger_, places_, context_.self)) return {};
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
   if (!culprit || !is_own_lab(culprit->party) || !is_clearly_at_fault(*culprit, places_)) return {};
   // This is asked whenever an epoch ends, and a few short delays are not worth a change of leader.
