@@ -30,7 +30,7 @@ Each row has the arguments of `tests/faults/full_campaign.py`. Those at faa70f56
 
 Of the seeds 8200001 to 8202000 at 8515429b, only 8200932 failed, and it does so again when it is repeated: "step 5 of simulated is let go 5.0 s before its promised time ends".
 Half a second before, the disks of all three servers had been filled or shrunk. A trace of the holds shows the cause. A server had promised the step until its `UNPINNED` hold expired, and the leader, short of room, then moved that hold to the owed steps at once.
-So a reader would get a 503 until the step is recomputed, as with [other owed steps](../bugs/open/owed-steps-come-late.md), and nothing is lost for good. The seed also fails at 69e2e700. It is not mended, and no test shows it.
+So a reader would get a 503 until the step is recomputed, as with [other owed steps](../bugs/open/owed-steps-come-late.md), and nothing is lost for good. The seed also fails at 69e2e700. [It has since been mended](../bugs/closed/waypoint-was-promised.md).
 
 Of 8100001 to 8102750 at faa70f56, only 8101882 failed: it was killed after 60 s of CPU time.
 To see whether it hangs, it was run once with `--cpu-factor 4 --log`. It ended after 72 s and broke no promise.

@@ -49,6 +49,8 @@ bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, con
                       uint64_t asked_ms);
 // Whether the hold only keeps a step that a client may just have been told of.
 inline bool is_brief(const pb::Hold& hold) { return rank_of(hold) == Rank::served; }
+// See retention/waypoints.h. Every other hold of this kind has copies to keep up.
+inline bool is_waypoint(const pb::Hold& hold) { return hold.reason() == pb::Hold::UNPINNED && hold.copies() == 0; }
 // Whether clients may read the steps that the hold covers.
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.

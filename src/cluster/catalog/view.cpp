@@ -25,6 +25,7 @@ Duration PoolView::available_for(Step step, Instant now) const {
   Instant until = now;
   for (const pb::Hold& hold : wanted(*config, selected)) {
     if (!is_readable(hold) || !range_of(hold).contains(step)) continue;
+    if (is_waypoint(hold)) continue;  // It gives way without notice.
     const bool may_be_restored = hold.reason() == pb::Hold::KEPT || hold.reason() == pb::Hold::TRUSTED;
     if (may_be_restored && is_kept_again(config->retention(), selected, step))
       continue;  // It may have to be recomputed.

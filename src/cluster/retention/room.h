@@ -15,9 +15,6 @@ namespace driftwell {
 // What one step of this many particles takes on all disks together, at most.
 uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies);
 
-// See waypoints.h. Every other hold of this kind has copies to keep up.
-inline bool is_waypoint(const pb::Hold& hold) { return hold.reason() == pb::Hold::UNPINNED && hold.copies() == 0; }
-
 // Whether any run but a replay wants steps.
 bool does_a_run_advance(const RetentionInputs& inputs);
 

@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/upgrade.h"
+#include "cluster/catalog/view.h"
 #include "cluster/retention/admission.h"
 #include "cluster/retention/floor.h"
 #include "cluster/retention/pins.h"
@@ -230,6 +231,18 @@ TEST_F(WaypointTest, ASlowRunKeepsAllOfItsRecentSteps) {
   step_ms = 3000;
   pass_seconds(120);
   EXPECT_EQ(longest_way_ms(), 0);
+}
+
+TEST_F(WaypointTest, NoServerPromisesThatOneWillStay) {
+  pass_seconds(100);
+  PoolView view;
+  view.config = std::make_shared<const pb::ClusterConfig>(config);
+  view.histories = histories;
+  view.selected = kRun;
+  const auto oldest = std::ranges::find_if(config.retention().holds(), is_waypoint);
+  ASSERT_NE(oldest, config.retention().holds().end());
+  EXPECT_TRUE(view.is_held({oldest->first()}));
+  EXPECT_EQ(view.available_for({oldest->first()}, Instant{}), Duration{});
 }
 
 TEST_F(WaypointTest, TheyGiveWayWhileAServerIsAwayOrTheDisksAreFull) {

@@ -28,7 +28,7 @@ uint64_t steps_since_a_stored_one(const pb::Retention& retention, const pb::Run&
   return newest.value - newest_kept_step(stored, history.end()).value_or(newest).value;
 }
 
-// A server may have promised such a step for as long as its hold would have lasted.
+// A status may have listed such a step as stored, so it is owed for as long as its hold would have lasted.
 void give_up_oldest(pb::Retention& retention, RunId run, double to_keep) {
   const auto is_its_waypoint = [&](const Hold& hold) { return hold.run() == run && is_waypoint(hold); };
   while (static_cast<double>(std::ranges::count_if(retention.holds(), is_its_waypoint)) > to_keep) {
