@@ -72,7 +72,7 @@ class Leader final : private Leadership {
   WorkerChoice workers_{context_, metadata_, *this, departures_, disks_, health_, slow_links_};
   LeadTransfer transfer_{context_, metadata_, *this, departures_, health_, parts_.own_speed};
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
-  Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};
+  Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_, disks_};
   RunDrivers runs_;
   FaultReview faults_{context_, metadata_, *this, workers_, runs_, audits_, health_, slow_links_, parts_.step_pace};
   EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, runs_};

@@ -42,6 +42,9 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
     return dismissals_.dismiss(from);  // It has not heard.
   }
   if (lead_.is_running()) note_missing_changes(node_status);
+  // The disk of a member that is left out still counts for its lab's room, and it may have been enlarged.
+  const bool is_left_out = find_member(lead_.config(), from) && lead_.in_epoch() && !lead_.participant(from);
+  if (is_left_out && node_status.disk().server() == from) disks_.take(node_status.disk());
   if (!can_outbid({node_status.promised()}, metadata_.epoch_ceiling())) return climb_toward(path, node_status);
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return lead_.epoch() && lead_.participant(id); });

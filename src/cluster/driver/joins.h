@@ -6,13 +6,14 @@
 #include "cluster/driver/vote_balance.h"
 #include "cluster/health/health_monitor.h"
 #include "cluster/health/slow_links.h"
+#include "cluster/retention/disk_planner.h"
 
 namespace driftwell {
 
 class Joins {
  public:
   Joins(Context& context, MetadataLog& metadata, Leadership& lead, Polls& polls, DepartureList& departures,
-        Dismissals& dismissals, HealthMonitor& health, SlowLinks& slow_links)
+        Dismissals& dismissals, HealthMonitor& health, SlowLinks& slow_links, DiskPlanner& disks)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
@@ -20,7 +21,8 @@ class Joins {
         departures_(departures),
         dismissals_(dismissals),
         health_(health),
-        slow_links_(slow_links) {}
+        slow_links_(slow_links),
+        disks_(disks) {}
 
   void take(const net::Path& path, const pb::JoinRequest& join_request);
   // A newcomer that can no longer be enrolled, as another has stopped, is left out of the next epoch.
@@ -69,6 +71,7 @@ class Joins {
   Dismissals& dismissals_;
   HealthMonitor& health_;
   SlowLinks& slow_links_;
+  DiskPlanner& disks_;
   std::set<ServerId> pending_joins_;
   Epoch highest_promise_;
   std::optional<BacklogWait> backlog_wait_;
