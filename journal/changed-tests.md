@@ -743,3 +743,10 @@ Review: pending.
 Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
 
 Review: pending.
+
+## Two referees of the simulator excuse less
+
+- The referee of copies excused one repetition of any first copy whose step had once had a hold of its own. It now also demands that the leader ordered that copy while it showed the step as held.
+- The referee of storage saw a wait for room begin, but not end. An upload that ends for room is now excused only if, besides the old conditions, one leader has waited for the promised time without a break. A leader that crashes still counts as waiting until it restarts.
+
+Review: pending.

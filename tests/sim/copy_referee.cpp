@@ -50,6 +50,17 @@ void CopyReferee::note_holds(ServerId receiver) {
   }
 }
 
+void CopyReferee::note_orders(ServerId leader, ServerId receiver, const Packet& packet) {
+  pb::Datagram datagram;
+  const auto host = std::ranges::find(world_.hosts, leader, &Host::id);
+  if (!packet.body || !datagram.ParseFromString(*packet.body) || !datagram.has_repair_orders() || !host->up()) return;
+  for (const pb::RepairOrders::Order& order : datagram.repair_orders().orders()) {
+    const Version version = from_wire(order.version());
+    if (order.has_fetch() && is_held(*host->view()->config, version.run, version.step))
+      ordered_under_a_hold_.emplace(receiver, version, SliceId{order.slice()});
+  }
+}
+
 void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& packet) {
   note_holds(to);
   forget_released_copies(to);
@@ -57,6 +68,8 @@ void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& pa
   const Process sender{frame.origin() != 0 ? frame.origin() : hop, frame.incarnation()};
   std::vector<uint64_t>& known = incarnations_[sender.server];
   if (std::ranges::count(known, sender.incarnation) == 0) known.push_back(sender.incarnation);
+  if (frame.has_datagram() && frame.origin() == 0)
+    note_orders(hop, frame.destination() != 0 ? frame.destination() : to, packet);
   if (lane != Lane::background) return;
   // A caller checks on its open calls all the time, so the caller of every call that is alive gets known.
   if (frame.rpc().kind() == pb::RpcFrame::REQUEST || frame.rpc().kind() == pb::RpcFrame::CHECK) {
@@ -82,7 +95,8 @@ void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& pa
   copy = {sender, caller->second, copy.bytes + piece.bytes().size(), has_ended(sender)};
   // A first copy may have been ordered under a hold that has ended while it was on its way.
   if (ever_sent_.insert(name).second) {
-    copy.was_held = known_holds_[to].steps.contains({info.version.run, info.version.step.value});
+    copy.was_held = ordered_under_a_hold_.erase(name) > 0 &&
+                    known_holds_[to].steps.contains({info.version.run, info.version.step.value});
   }
   require(copy.bytes <= piece.total_size(), "slice {} of step {} is sent to {:x} again, with no fault to blame",
           info.slice, info.version.step.value, to);

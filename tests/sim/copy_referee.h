@@ -40,6 +40,7 @@ class CopyReferee {
   };
 
   void note_holds(ServerId receiver);
+  void note_orders(ServerId leader, ServerId receiver, const Packet& packet);
   void observe(ServerId hop, ServerId to, Lane lane, const Packet& packet);
   void forget_released_copies(ServerId receiver);
   bool has_ended(Process process) const;
@@ -49,6 +50,7 @@ class CopyReferee {
   std::map<ServerId, std::vector<uint64_t>> incarnations_;  // In the order in which they were first heard.
   std::map<std::pair<ServerId, uint64_t>, Process> callers_;
   std::map<CopyName, Copy> copies_;
+  std::set<CopyName> ordered_under_a_hold_;  // And not sent yet.
   std::set<CopyName> ever_sent_;
   std::map<ServerId, KnownHolds> known_holds_;
   std::map<std::pair<ServerId, uint64_t>, Route> first_routes_;  // By which each call's response first came.

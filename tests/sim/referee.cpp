@@ -50,6 +50,7 @@ Referee::Referee(World& world, const Options& options)
     : world_(world), inspect_disks_(!options.calm), storage_(world, runs_) {
   runs_.add(world.scenario.job);
   world_.on_start = [this](Host& host) {
+    storage().note_end_of_wait(host.id);
     Seen& seen = seen_[host.id] = {};
     for (const RunRecord& run : runs_) seen.owed[run.id()] = run.has_started() ? run.end() : 0;
     if (damaged_.contains(host.id)) damaged_.at(host.id).restarted = true;
@@ -59,7 +60,8 @@ Referee::Referee(World& world, const Options& options)
     require(ever_damaged_ || (event != "epoch stuck" && event != "bad packet"),
             "{} reports '{}' with no damage to blame", host.name(), event);
     require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
-    if (event == "waited for disk space") storage().note_wait_for_room();
+    if (event == "waited for disk space") storage().note_wait_for_room(host.id);
+    if (event == "stopped waiting for disk space" || event == "leader elected") storage().note_end_of_wait(host.id);
     if (event != "journal damaged" || has_stored_journal_.contains(host.id)) return;
     if (host.has_lost_power || !has_ever_caught_up_.contains(host.id)) without_journal_.insert(host.id);
   };

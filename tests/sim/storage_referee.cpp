@@ -78,14 +78,27 @@ bool StorageReferee::waits_for_room() const {
   return last_wait_ && steps_of_all_runs() <= last_wait_->steps + kStepsInFlight;
 }
 
-void StorageReferee::note_wait_for_room() {
+void StorageReferee::note_wait_for_room(ServerId leader) {
   if (!waits_for_room()) last_wait_ = {world_.timeline.now(), steps_of_all_runs()};
+  waiting_since_[leader] = world_.timeline.now();
+}
+
+void StorageReferee::note_end_of_wait(ServerId server) {
+  const auto wait = waiting_since_.extract(server);
+  if (!wait) return;
+  const Duration waited = world_.timeline.now() - std::max(wait.mapped(), last_wait_->began);
+  last_wait_->longest_unbroken = std::max(last_wait_->longest_unbroken, waited);
 }
 
 void StorageReferee::note_ended_uploads(const pb::ClusterConfig& next) {
   const auto least_wait = 2 * world_.scenario.timing.retention / kFastestClock;
-  if (!waits_for_room() || world_.timeline.now() - last_wait_->began < least_wait) return;
-  if (!were_disks_filled(last_wait_->began)) return;
+  if (!waits_for_room() || !were_disks_filled(last_wait_->began)) return;
+  // The wait may have ended between the leader's decision and its commit.
+  Duration waited = last_wait_->longest_unbroken;
+  for (const auto& [leader, since] : waiting_since_) {
+    waited = std::max(waited, world_.timeline.now() - std::max(since, last_wait_->began));
+  }
+  if (waited < least_wait) return;
   const auto is_upload = [](const pb::Hold& hold) { return hold.reason() == pb::Hold::UPLOAD; };
   if (std::ranges::any_of(next.retention().holds(), is_upload)) return;
   for (const pb::Hold& hold : config_->retention().holds()) {

@@ -49,7 +49,9 @@ class StorageReferee {
   // Whether disks were in fact made full or small at any time since then.
   bool were_disks_filled(Instant since) const { return disks_ == Disks::full || since < freed_at_; }
   // A leader has begun to wait for room.
-  void note_wait_for_room();
+  void note_wait_for_room(ServerId leader);
+  // That server does not wait any more, if it did.
+  void note_end_of_wait(ServerId server);
   // Whether this run's upload has ended when the runs had waited for room for twice the retention time. Asking uses up
   // that excuse.
   bool take_excuse_for_ended_upload(RunId run) { return uploads_ended_for_room_.erase(run) > 0; }
@@ -81,7 +83,8 @@ class StorageReferee {
 
   struct WaitForRoom {
     Instant began;
-    uint64_t steps;  // Of all runs, then.
+    uint64_t steps;               // Of all runs, then.
+    Duration longest_unbroken{};  // Of the waits of single leaders that have ended since.
   };
 
   struct Damage {
@@ -108,6 +111,7 @@ class StorageReferee {
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
   std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
   std::optional<WaitForRoom> last_wait_;
+  std::map<ServerId, Instant> waiting_since_;
   std::set<RunId> uploads_ended_for_room_;
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.

@@ -222,6 +222,7 @@ void WorkerChoice::review_disks(const Participants& participants) {
     return can_do_without(participants, without, active_run(lead_.config()), particles);
   });
   if (disks_.outlook().full && !was_full) context_.event("waited for disk space");
+  if (!disks_.outlook().full && was_full) context_.event("stopped waiting for disk space");
 }
 
 // That is only for the sake of speed, so it must cost no copy, no second lab, and no room that the run needs.
