@@ -750,3 +750,11 @@ Review: pending.
 - The referee of storage saw a wait for room begin, but not end. An upload that ends for room is now excused only if, besides the old conditions, one leader has waited for the promised time without a break. A leader that crashes still counts as waiting until it restarts.
 
 Review: pending.
+
+## A seed's limit is a count of events
+
+A seed of the simulator was killed after 60 s of CPU time, which crowded cores stretch. It now fails after ten million events, and in proportion for pools of over 20 servers, as before. A loop within one event ends after 30 to 60 s of CPU time.
+Drills run 140,000 to 190,000 events in a second of CPU time, so the limit is the same for them. It is later in time for seeds whose events are dearer, such as those with 10,000 particles, which run 13,000 a second. The limit only ends seeds that never come to rest, and no promise rests on it.
+The largest counts were 0.5 million in 300 storms, 2.5 million in the drills, and 15 million of the 40 allowed in the drills of 80 servers.
+
+Review: pending.

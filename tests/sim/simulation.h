@@ -11,6 +11,7 @@ struct Outcome {
   std::string violation;  // Empty if every promise held.
   uint64_t fingerprint = 0;
   Counts counts;
+  uint64_t events = 0;  // Only a campaign counts them.
 };
 
 Outcome simulate(uint64_t seed, const Options& options);

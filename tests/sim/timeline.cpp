@@ -34,6 +34,7 @@ bool Timeline::run(Duration limit, const std::function<bool()>& done) {
     heap_.pop_back();
     at_once = event.when == now_ ? at_once + 1 : 0;
     require(at_once < kMaxEventsAtOnce, "a server spins without letting time pass");
+    require(++events_run <= most_events, "the seed takes more than {} events", most_events);
     now_ = event.when;
     remember(now_.count());
     if (event.actor && event.actor->paused) {

@@ -1,6 +1,7 @@
 // Virtual time: one queue of events for the whole simulated world, and the record of what happened in it.
 #pragma once
 
+#include <atomic>
 #include <bit>
 #include <map>
 #include <string>
@@ -55,6 +56,10 @@ class Timeline {
   // Two runs with the same fingerprint did the same things at the same times.
   void remember(uint64_t value) { fingerprint_ = (std::rotl(fingerprint_, 23) ^ value) * 0x9e3779b97f4a7c15; }
   uint64_t fingerprint() const { return fingerprint_; }
+
+  // How many events all timelines of this process have run, and how many they may. A signal handler may read the first.
+  static inline std::atomic<uint64_t> events_run = 0;
+  static inline uint64_t most_events = UINT64_MAX;
 
   Chance chance;
 
