@@ -758,3 +758,12 @@ Drills run 140,000 to 190,000 events in a second of CPU time, so the limit is th
 The largest counts were 0.5 million in 300 storms, 2.5 million in the drills, and 15 million of the 40 allowed in the drills of 80 servers.
 
 Review: pending.
+
+## Two bounds moved from real time to a virtual clock
+
+- `test_hang_at_a_change_of_run.py` demanded 4 real seconds. The situation `hang-at-a-change-of-run` demands the same 4 s in ten seeds, from when the resume is shown, and catches the planted bug `hang-awaited-until-a-step-is-stored`. The real test still demands that the run goes on, and now also that the thread is named.
+- `test_a_hung_server_holds_the_picture_no_longer_than_the_panels` demanded 15 real seconds. It now demands the same of the page's own timers: of the sum of those that gave up on an answer, and of any single one.
+- The situation of a side run's spin fails if it finds no holder, where it passed unstaged.
+- The tests of an early hang take three seeds each, where they took one. The two new ones missed the bound before the fix.
+
+Review: pending.

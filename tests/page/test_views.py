@@ -3,7 +3,6 @@
 import itertools
 import json
 import signal
-import time
 from urllib.parse import parse_qsl, urlsplit
 
 import numpy as np
@@ -219,8 +218,15 @@ def test_a_hung_server_holds_the_picture_no_longer_than_the_panels(page, start_p
     pool.wait_for_step(2)
     own = next(server for server in pool.servers if server.name != pool.status()["leader"])
     visit(page, pool, step=2, url=own.url)
+    # The page's own timers tell how long it waits, however slowly a crowded machine runs it.
+    page.driver.execute_script("""
+        const start = setTimeout;
+        window.waits = [];
+        window.setTimeout = (task, ms) => start(() => { waits.push([ms, `${task}`.includes('giveUpOn')]); task(); }, ms);
+    """)
     own.signal(signal.SIGSTOP)
-    began = time.monotonic()
     page.find("#slider").send_keys(Keys.HOME)
     page.wait_for("#moment span", "step 0")
-    assert time.monotonic() - began < 15, "that is how long a picture may take"
+    waits = page.driver.execute_script("return waits")
+    for_answers = sum(ms for ms, is_for_an_answer in waits if is_for_an_answer)
+    assert max([for_answers] + [ms for ms, _ in waits]) < 15_000, "that is how long a picture may take"

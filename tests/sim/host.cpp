@@ -104,6 +104,8 @@ Host::Host(World& world, const pb::Server& description)
   world_.fabric.place(id, server.lab(), server.address());
   notes.seeds = invited_seeds();
   if (world.scenario.disk_bytes) disk.set_capacity(*world.scenario.disk_bytes);
+  if (world.scenario.last_disk_bytes && name() == world.scenario.servers.back().name())
+    disk.set_capacity(*world.scenario.last_disk_bytes);
   if (world.scenario.file_faults) file_faults = std::make_unique<FileFaults>(folder);
 }
 

@@ -157,6 +157,15 @@ BUGS = {
     "replay-waits-for-a-lost-source": [
         ("cluster/repair/replay_review.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
+    "hang-awaited-until-a-step-is-stored": [
+        ("cluster/driver/fault_review.cpp", "return makes_step_0 || stint.sole_holders.contains(server);",
+         "return makes_step_0 || server != 0;"),
+    ],
+    "waypoints-promised": [("cluster/catalog/view.cpp", "if (is_waypoint(hold)) continue;", "")],
+    "resting-disk-keeps-its-size": [("cluster/driver/joins.cpp", "if (is_left_out && ", "if (false && is_left_out && ")],
+    "uncommitted-steps-fill-the-disks": [
+        ("cluster/commit_follower.cpp", "if (run.id() != 0 && run.id() == session()", "if (false && run.id() == session()"),
+    ],
     "alerts-never-end": [
         ("cluster/consensus/log_replicator.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
@@ -282,6 +291,10 @@ FLAGS = {
     "loss-without-an-alert": "--staged lost-upload",
     "left-out-servers-list-nothing": "--staged holders-left-out",
     "replay-waits-for-a-lost-source": "--staged replay-from-a-lost-step",
+    "hang-awaited-until-a-step-is-stored": "--staged hang-at-a-change-of-run",
+    "waypoints-promised": "--staged waypoints-give-way",
+    "resting-disk-keeps-its-size": "--staged enlarged-while-resting",
+    "uncommitted-steps-fill-the-disks": "--staged overfilled-after-losses",
     "thinning-goes-on-with-room": "--staged room-again",
     "deleted-parent-forgotten": "--staged deleted-ancestors",
     "grandparent-forgotten": "--staged deleted-ancestors",

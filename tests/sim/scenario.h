@@ -64,7 +64,8 @@ struct Scenario {
   bool steady_clocks = false;  // They all keep true time, so that what servers promise can be checked closely.
   bool routed = false;         // However few they are, the servers stand in groups and pass packets on.
   Store::Options store;
-  std::optional<uint64_t> disk_bytes;  // Of each server, until everything heals.
+  std::optional<uint64_t> disk_bytes;       // Of each server, until everything heals.
+  std::optional<uint64_t> last_disk_bytes;  // The same, of the last server alone.
   Duration job_time = 40ms;
   bool has_small_pieces = false;  // Of a backlog. A third of all seeds have them anyway.
   Duration between_labs = 1ms;

@@ -17,7 +17,7 @@ constexpr Duration kPatience = 240s;
 class ShortPool : Actors {
  public:
   explicit ShortPool(const Actors& actors) : Actors(actors), run(*referee.runs().begin()) {
-    if (world.scenario.disk_bytes) referee.storage().note_full_disks();
+    if (world.scenario.disk_bytes || world.scenario.last_disk_bytes) referee.storage().note_full_disks();
     advance(3);
   }
 
@@ -131,6 +131,41 @@ void read_shown_steps_late(const Actors& actors) {
     timeline.run(25s);
     expect(timeline, pool.read(step).status == 200, "a shown step is refused");
   }
+}
+
+void fill_disks_under_waypoints(const Actors& actors) {
+  ShortPool pool(actors);
+  for (int round = 0; round < 2; ++round) {
+    const auto is_fresh_waypoint = [&, end = pool.run.end()](const pb::Hold& hold) {
+      return is_waypoint(hold) && hold.first() >= end;
+    };
+    pool.await("leave a waypoint",
+               [&] { return std::ranges::any_of(actors.referee.config().retention().holds(), is_fresh_waypoint); });
+    pool.advance(3);
+  }
+  actors.faults.fill_all_disks_to(0.95);
+  pool.await("give up its waypoints",
+             [&] { return std::ranges::none_of(actors.referee.config().retention().holds(), is_waypoint); });
+}
+
+void prepare_a_tiny_second_lab(Scenario& scenario) {
+  for (pb::Server& server : scenario.servers) server.set_lab(&server == &scenario.servers.back() ? "lab1" : "lab0");
+  prepare_small_disks(scenario, 50);
+  scenario.last_disk_bytes = std::exchange(scenario.disk_bytes, std::nullopt);
+}
+
+void enlarge_a_resting_disk(const Actors& actors) {
+  ShortPool pool(actors);
+  Host& host = actors.world.hosts.back();
+  host.set_disk_health(MemoryDisk::Health::failing);
+  pool.advance(10);
+  host.disk.set_capacity(MemoryDisk::kUnlimited);
+  actors.world.timeline.run(3s);
+  actors.referee.storage().note_room();
+  RunRecord& side = actors.admin.add_branch(pool.run, 0, 0.3);
+  actors.admin.submit(side);
+  pool.await("take a submission", [&] { return side.has_started(); });
+  host.set_disk_health(MemoryDisk::Health::good);
 }
 
 void prepare_tight_memory(Scenario& scenario) {

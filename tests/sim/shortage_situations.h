@@ -17,6 +17,14 @@ void read_after_losing_all_but_three(const Actors& actors);
 // In a healthy pool, a reader asks three times for a step that was shown 25 s before.
 void read_shown_steps_late(const Actors& actors);
 
+// Another program fills the disks, so that waypoints give way. No server may have promised that they would stay.
+void fill_disks_under_waypoints(const Actors& actors);
+
+// Two labs, of which the second has one server with a tiny disk.
+void prepare_a_tiny_second_lab(Scenario& scenario);
+// That disk fails, and is enlarged while its server rests. A submission must then be accepted.
+void enlarge_a_resting_disk(const Actors& actors);
+
 // The run takes two thirds of the servers' memory.
 void prepare_tight_memory(Scenario& scenario);
 void replay_beside_a_large_run(const Actors& actors);

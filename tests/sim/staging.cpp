@@ -964,6 +964,30 @@ class Stage : public Actors {
     host->set_hang(Queue::compute, Runtime::Hang::none);
   }
 
+  // The hang is found in an epoch that has stored no step yet, though every slice has its copies.
+  void hang_at_a_change_of_run() {
+    advance(run_, 5);
+    RunRecord& second = admin.add_branch(run_, 0);
+    admin.submit(second);
+    advance(second, 5);
+    await("pause its runs", [&] {
+      admin.focus_on(nullptr);
+      return std::ranges::count(referee.config().runs(), pb::Run::RUNNING, &pb::Run::state) == 0;
+    });
+    world.timeline.run(2s);
+    const auto host =
+        std::ranges::find_if(world.hosts, [&](const Host& each) { return !is_voter(referee.config(), each.id); });
+    require(host != world.hosts.end(), "every server is a voter");
+    host->set_hang(Queue::compute, Runtime::Hang::blocked);
+    const uint64_t end = run_.end();
+    await("resume the first run", [&] {
+      admin.focus_on(&run_);
+      return find_run(referee.config(), run_.id())->state() == pb::Run::RUNNING;
+    });
+    require(world.timeline.run(4s, [&] { return run_.end() > end; }), "a hang holds up a change of run");
+    host->set_hang(Queue::compute, Runtime::Hang::none);
+  }
+
   void spin_in_a_first_step() {
     await("commit a step", [&] { return run_.end() > 0; });
     const std::shared_ptr<const Plan> plan = leader().view()->plan;
@@ -989,7 +1013,7 @@ class Stage : public Actors {
     require(world.timeline.run(150s, [&] { return side.end() > 0; }), "a side run does not begin");
     HostSet holders = Autopsy(world).holders_of_a_slice(side.id(), {side.end() - 1});
     holders.erase(leader().id);
-    if (holders.empty()) return;
+    require(!holders.empty(), "only the leader holds a slice of the side run's first step");
     Host& host = *std::ranges::find(world.hosts, *holders.begin(), &Host::id);
     for (size_t i = 0; i < kSideQueues; ++i) host.set_hang(side_queue(i), Runtime::Hang::spinning);
     require(world.timeline.run(30s, [&] { return side.end() > 5; }), "a spin holds up the first steps");
@@ -1992,6 +2016,14 @@ const std::map<std::string, Situation>& situations() {
       {"spin-in-a-first-step", {&Stage::spin_in_a_first_step, keep_true_time}},
       {"spin-in-a-side-runs-first-step", {&Stage::spin_in_a_side_runs_first_step, keep_true_time}},
       {"spin-as-an-epoch-opens", {&Stage::spin_as_an_epoch_opens, keep_true_time}},
+      {"hang-at-a-change-of-run",
+       {&Stage::hang_at_a_change_of_run,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 4, 0);
+          keep_true_time(scenario);
+          scenario.timing = {};
+          scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));
+        }}},
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},
@@ -2045,6 +2077,18 @@ const std::map<std::string, Situation>& situations() {
       {"reader-after-three-losses", {read_after_losing_all_but_three, set_up_small_disks<6, 133>}},
       {"reader-after-two-losses", {read_after_losing_all_but_three, set_up_small_disks<5, 168>}},
       {"late-reader", {read_shown_steps_late, set_up_small_disks<4, 333>}},
+      {"waypoints-give-way",
+       {fill_disks_under_waypoints,
+        [](Scenario& scenario) {
+          set_up_small_disks<4, 333>(scenario);
+          scenario.steady_clocks = true;
+        }}},
+      {"enlarged-while-resting",
+       {enlarge_a_resting_disk,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 4, 0);
+          prepare_a_tiny_second_lab(scenario);
+        }}},
       {"replay-beside-a-large-run",
        {replay_beside_a_large_run,
         [](Scenario& scenario) {
