@@ -767,3 +767,9 @@ Review: pending.
 - The tests of an early hang take three seeds each, where they took one. The two new ones missed the bound before the fix.
 
 Review: pending.
+
+## The test of shares in a collapse has fixed speeds
+
+`test_shares_stay_bounded_through_the_densest_moment` is back on the ordinary cores, with the same scene and limit. Its servers are real, but tell the balancer fixed speeds (`tests/support/fixed_speeds.cpp`), of which some are twice the others. So the shares follow the collapse and uneven speeds, and not the machine's other work.
+
+Review: pending.

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from support.consortium import Consortium
-from support.program import wait_until
+from support.program import FAULTY_BINARY, wait_until
 
 COUNT = 200_000
 IC = "collapse:n=2e5,seed=3"
@@ -52,11 +52,11 @@ def test_a_local_run_that_cannot_fit_in_this_machine_is_refused(driftwell, tmp_p
     assert done.returncode == 2 and "MiB of memory" in done.stderr
 
 
-@pytest.mark.roomy
 def test_shares_stay_bounded_through_the_densest_moment(start_pool, reference):
     steps, flags = 30, ("--dt", FREE_FALL / 24)
-    pool = start_pool("--ic", IC, "--servers", 8, "--steps", steps, *flags)
+    pool = start_pool("--ic", IC, "--servers", 8, "--steps", steps, *flags,
+                      binary=FAULTY_BINARY, env={"DRIFTWELL_FIXED_SPEEDS": "1"})
     assert pool.wait() == 0
     assert pool.digests == reference(IC, steps, *flags)
-    # Four shares, as shares follow the servers' speeds on a busy machine.
+    # Shares follow the servers' speeds, and some are twice as fast as others.
     assert max(line["costs"]["most_particles"] for line in pool.lines[1:]) < COUNT / 2
