@@ -109,10 +109,17 @@ def progress(text):
     print(time.strftime("%H:%M:%S"), text, flush=True)
 
 
+def pause_runs(pool):
+    """A long day has two, and `pause` then wants a name."""
+    for run in Connection(pool).json("runs")["runs"]:
+        if run["stage"] == "advancing":
+            pool.command("pause", "--pool", pool.folder, "--run", run["name"])
+
+
 def check_answers(pool, folder, scratch):
     try:
         import query_check
-        pool.command("pause", "--pool", pool.folder)
+        pause_runs(pool)
         return query_check.check_answers(folder, query_check.exporter(pool), scratch)
     except (ImportError, PoolError) as error:
         return dict(answers_not_checked=str(error))

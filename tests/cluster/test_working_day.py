@@ -12,10 +12,12 @@ import sys
 import pytest
 
 import query_check
-from day import plan
+from day import client, plan
 from pool_client import Pool
 from researchers import Load
-from support.program import BINARY, ROOT
+from support.consortium import HTTP_PORT
+from support.program import BINARY, ROOT, wait_until
+from support.stored_steps import get_json, pool_of
 
 
 def working_day(*arguments):
@@ -66,6 +68,19 @@ def test_answers_match_their_own_step_and_no_other(start_pool, tmp_path):
     assert right["answers_checked"] > 0 and right["answers_wrong"] == 0
     wrong = query_check.check_answers(tmp_path / "answers", lambda step, path: export(2 if step == 0 else 0, path))
     assert wrong["answers_wrong"] > wrong["answers_checked"] / 2
+
+
+def test_both_runs_of_a_long_day_are_paused_before_its_answers_are_checked(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300", "--dt", 1e-6, "--name", "second", "--share", 0.1)
+        labs.operate("submit", "--ic", "plummer:n=300", "--dt", 1e-6)
+
+        def stages():
+            return [run["stage"] for run in get_json(labs, "/v1/runs?current=1")["runs"]]
+
+        wait_until(lambda: stages() == ["advancing"] * 2, "both runs to advance")
+        client.pause_runs(Pool(BINARY, labs.pool, [f"http://{labs.host('a')}:{HTTP_PORT}"]))
+        assert stages() == ["paused"] * 2
 
 
 def test_the_busy_day_has_its_pages_and_scripts_answered(start_pool):
