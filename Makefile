@@ -2,7 +2,7 @@
 JOBS ?= $(shell tools/jobs.sh)
 DEMO_FLAGS ?= --ic examples/encounter.toml --servers 4 --threads 1 --steps 1800 --keep-every 40 --linger 60
 
-.PHONY: all demo check test sanitize sanitize-address sanitize-thread dist clean
+.PHONY: all demo check test test-long sanitize sanitize-address sanitize-thread dist clean
 
 # build/bin/driftwell, optimised.
 all:
@@ -23,7 +23,7 @@ check:
 	cmake --build build --parallel $(JOBS)
 	@tools/test.sh build $(JOBS) format+names+python+unit_short system_short+tidy_changed
 
-# Every test.
+# Every test but the few of `make test-long`.
 test:
 	@tools/install-packages.sh build test dist
 	@tools/install-packages.sh optional || echo "Going on without them. The tests that need them will be skipped."
@@ -31,6 +31,13 @@ test:
 	cmake --build build --parallel $(JOBS)
 	tools/build-previous.sh $(JOBS)
 	@tools/test.sh build $(JOBS) system+roomy+modules+simulations+tidy+format+names+python
+
+# The files with tests that take too long for `make test`, which skips those. They need root.
+test-long:
+	@tools/install-packages.sh build test
+	cmake --preset release --log-level=WARNING
+	cmake --build build --parallel $(JOBS)
+	@tools/test.sh build $(JOBS) long
 
 # The unit tests and a pool with faults under the address and the thread sanitizer, and the simulator under the first.
 # The pool needs root.

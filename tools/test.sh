@@ -128,6 +128,12 @@ stage_roomy() {
   return $status
 }
 
+stage_long() {
+  local files
+  mapfile -t files < <(grep -rl --include 'test_*.py' DRIFTWELL_LONG_TESTS tests)
+  DRIFTWELL_LONG_TESTS=1 run_pytest --numprocesses $(((jobs + 7) / 8)) "${files[@]}"
+}
+
 stage_system_short() {
   run_pytest --numprocesses $(((jobs + 1) / 2)) --ignore tests/known_issues --short
 }
