@@ -773,3 +773,11 @@ Review: pending.
 `test_shares_stay_bounded_through_the_densest_moment` is back on the ordinary cores, with the same scene and limit. Its servers are real, but tell the balancer fixed speeds (`tests/support/fixed_speeds.cpp`), of which some are twice the others. So the shares follow the collapse and uneven speeds, and not the machine's other work.
 
 Review: pending.
+
+## Every expected failure must show
+
+`known_issue` lost `always=False`, so an expected failure that passes fails the tests. [The decision](decisions/expected-failures-that-always-show.md) lists the new form of each, and answers the four objections to the first attempt.
+Two earlier commits came back unchanged with it. "Restore the checks of owed steps and of a recheck" gives a run its 170,000 particles again, demands a shown step's digest where one phrase was forbidden, and gives a faulty server 10 steps in place of 20.
+"Tell the slow return of lost steps from other findings" lets campaign 306 excuse only a wait for lost steps, and campaign 213 nothing.
+
+Review: pending.

@@ -734,3 +734,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [280 waiting runs kept servers from rejoining](closed/waiting-runs-freeze-the-pool.md)
 - [Two tests of the network failed by chance](closed/network-tests-failed-by-chance.md)
 - [A stalled stripe with no pieces left stopped its whole link for a minute](closed/stalled-stripe-blocked-its-link.md)
+- [`submit` was refused by the old size of a resting server's disk](closed/old-size-of-a-resting-disk.md)
+- [A step that a server had promised went 5 s early on full disks](closed/waypoint-was-promised.md)
+- [Dead links that had been gone around still ended epochs](closed/dead-link-in-a-group-ended-epochs.md)
+- [One hang early in a run was held against a whole lab](closed/one-hang-was-held-against-a-lab.md)

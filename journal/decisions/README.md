@@ -191,6 +191,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
+- [Expected failures that always show](expected-failures-that-always-show.md): most open bugs are staged in virtual time, and a pass fails the test.
 - [A quicker `make test`](a-gate-of-ten-minutes.md): caches across checkouts, stages side by side, and how the cores are shared.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [Plain names](plain-names.md): the words of the first release, and those that replaced them.

@@ -26,7 +26,7 @@ Of the seeds 5115001 to 5119000, only 5118933 failed, with "the process ended: K
 
 ## The simulator just before a412eb5d
 
-Seed 5303765 failed with "later-1 is refused, though the disks have room". It was [a bug](../bugs/open/old-size-of-a-resting-disk.md), now fixed.
+Seed 5303765 failed with "later-1 is refused, though the disks have room". It was [a bug](../bugs/closed/old-size-of-a-resting-disk.md), now fixed.
 
 Two more failed at a412eb5d.
 

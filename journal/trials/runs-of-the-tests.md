@@ -67,7 +67,7 @@ The fix gives the seed another history with a smaller backlog, so its passing do
 At 8102a176, the test of a leader's short absence failed. 87ae378f had the same code, and passed one run and failed the next. [That fix had been incomplete](../bugs/closed/new-leader-makes-third-copies.md).
 531d7c48 passed. In a trial before it, seed 31 of `--small-caps` had failed once more, and that history showed [the true cause](../bugs/closed/overdue-snapshots-never-caught-up.md).
 In a trial of the later fixes, seed 286 showed [a fault of the new routing](../bugs/closed/second-forwarder-kept-changing-its-route.md). Six seeds of `--file-faults` aborted there, before the referee had learnt to read a rotted order.
-At 43b167d3, one pool of `test_no_room_to_recompute.py` did not reach step 91 in 240 s. **The cause was not found.** We undid the two changes to the planning of room since the last pass, [one as a suspect](../bugs/open/old-size-of-a-resting-disk.md) and [one for another fault](../bugs/open/resume-skips-the-check-of-room.md). We ended the next two runs during their builds, for mistakes in a merge.
+At 43b167d3, one pool of `test_no_room_to_recompute.py` did not reach step 91 in 240 s. **The cause was not found.** We undid the two changes to the planning of room since the last pass, [one as a suspect](../bugs/closed/old-size-of-a-resting-disk.md) and [one for another fault](../bugs/open/resume-skips-the-check-of-room.md). We ended the next two runs during their builds, for mistakes in a merge.
 
 ## Release 0.8
 

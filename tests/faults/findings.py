@@ -1,4 +1,4 @@
-"""Runs a long campaign, and tells the complaints that journal/bug-many-lost-steps-come-back-slowly.md explains from all
+"""Runs a long campaign, and tells the complaints that journal/bugs/open/many-lost-steps-come-back-slowly.md explains from all
 others."""
 
 import collections

@@ -3,7 +3,8 @@
     with known_issue("NAME"):  # From support.known_issue. The bug is that of journal/bugs/open/NAME.md.
         assert ...
 
-Only that assertion is expected to fail. Give `always=False` if the bug does not show in every run. The README lists these
+Only that assertion is expected to fail, and it must fail in every run. If the bug depends on timing, show it in virtual
+time: in the simulator (support/simulator.py), or in a unit test here (support/known_issue.h). The README lists these
 bugs. When one is fixed, its test moves to the folder of its subject, without the `with`."""
 
 import inspect

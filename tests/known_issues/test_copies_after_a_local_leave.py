@@ -13,5 +13,5 @@ def test_kept_steps_have_two_copies_when_the_command_ends(tmp_path):
         others = [labs.servers[name] for name in "abc"]
         has_two_copies = survives_loss_of_any(1, others, [5])
         assert survives_loss_of_any(0, others, [5])
-        with known_issue("local-leave-makes-one-copy", always=False):
+        with known_issue("local-leave-makes-one-copy"):
             assert has_two_copies

@@ -11,5 +11,5 @@ def test_a_spin_in_a_side_runs_first_step_is_found_in_time():
     done = subprocess.run([BINARY.with_name("driftwell_sim"), *flags.split()], capture_output=True, text=True)
     failures = [line for line in done.stdout.splitlines() if "FAILED" in line]
     assert "4 seeds" in done.stdout and all("a spin holds up the first steps" in line for line in failures), failures
-    with known_issue("gaps-pass-their-bound", always=False):
+    with known_issue("gaps-pass-their-bound"):
         assert not failures

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import time
 
 from support.hostile import HONEST, HOSTILE, HostileMember, links_to, pool_with_hostile_lab
@@ -26,11 +27,13 @@ def test_a_server_with_an_empty_disk_refuses_a_late_enrolment(tmp_path):
             leader = HostileLeader(links)
             history = leader.commits
             enrol(labs, leader.config, "y", invitation)
+            for name in HONEST[:-1]:
+                labs.servers[name].signal(signal.SIGSTOP)  # Or an honest leader might reach e first.
             start_on_an_empty_disk(labs.servers["e"])
             with wait_until(link_to_e, "e to listen") as link:
                 leader.links = {"e": link}
                 leader.take_over()
                 leader.commit(history, history_end=history[-1].step + 1)
                 members = wait_until(members_of_e, "e to learn the members")
-        with known_issue("smaller-holes-in-trust", always=False):  # An honest leader may reach it first.
+        with known_issue("smaller-holes-in-trust"):
             assert "y" not in members

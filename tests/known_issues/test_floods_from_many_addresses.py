@@ -25,5 +25,5 @@ def test_hang_ups_from_many_addresses_take_under_a_fifth_of_a_core(tmp_path):
                 connection.sendall(b"GET /v1/status HTTP/1.1\r\nAuthorization: Bearer wrong\r\n\r\n")
             if time.monotonic() > deadline:
                 break
-        with known_issue("floods-slow-the-run", always=False):
+        with known_issue("floods-slow-the-run"):
             assert (cpu_seconds([labs.servers["a"]])["http"] - before) / sent * CONNECTIONS_PER_S < 1 / 5

@@ -1,4 +1,4 @@
-"""Servers whose run takes most of their --memory have too little left for large answers, and for a replay."""
+"""Servers whose run takes all that it may of their --memory have too little left for large queries of many kinds."""
 
 import contextlib
 import re
@@ -8,8 +8,7 @@ from pathlib import Path
 from floods import id_list
 from support.flooding import Flood, Flooding
 from support.known_issue import known_issue
-from support.program import wait_until
-from support.stored_steps import pool_of, status_of
+from support.stored_steps import pool_of
 
 MEMORY = 160_000_000
 ROOM = (MEMORY - 64_000_000) * 3 // 4 // 260  # Particles for each server.
@@ -24,7 +23,10 @@ def peak_bytes(server):
 def test_a_large_move_beside_large_answers_stays_within_the_limit(tmp_path):
     queries = [Flood("/v1/steps/latest/particles?sphere=0,0,0,1000.{n}", 4),
                Flood("/v1/steps/latest/nearest?count=100000&centre=0,0,0.{n}", 4),
-               Flood("/v1/steps/newest/sums?sphere=0,0,0,1000.{n}", 4, id_list(100_000))]
+               Flood("/v1/steps/newest/sums?sphere=0,0,0,1000.{n}", 4, id_list(100_000)),
+               Flood("/v1/steps/newest/groups?min_count={n}", 3),
+               Flood("/v1/steps/newest/projection?pixels=900&format=npy&width=9.{n}", 4),
+               Flood("/v1/steps/newest/field", 3, ",".join(f"{x / 1000},0,1" for x in range(5000)).encode())]
     with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs, contextlib.ExitStack() as stack:
         labs.operate("submit", "--ic", f"merger:n={3 * ROOM - 100}", "--accuracy", 0.01)
         tokens = [labs.operate("token", f"reader-{number}").stdout.strip() for number in range(len(queries))]
@@ -35,20 +37,10 @@ def test_a_large_move_beside_large_answers_stays_within_the_limit(tmp_path):
         for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
             labs.advance(5)
             labs.servers[name].signal(fault)
-        labs.advance(5)
-        peak = max(peak_bytes(labs.servers[name]) for name in "abc")
-        with known_issue("server-can-run-out-of-memory", always=False):
+        # The peak depends on which queries meet. It has always passed the limit within 25 steps.
+        for _ in range(200):
+            labs.advance(1)
+            if (peak := max(peak_bytes(labs.servers[name]) for name in "abc")) > MEMORY:
+                break
+        with known_issue("server-can-run-out-of-memory"):
             assert peak <= MEMORY
-
-
-def test_a_replay_does_not_stop_a_run_that_takes_over_half_of_the_memory(tmp_path):
-    def epochs():
-        return sum(labs.log(name).read_text().count(" opens with ") for name in "abc")
-
-    with pool_of(tmp_path, "abc", "--memory", MEMORY) as labs:
-        labs.operate("submit", "--ic", f"plummer:n={2 * ROOM}", "--accuracy", 0.01, "--balance", "fixed")
-        wait_until(lambda: (status_of(labs)["oldest"] or 0) > 2, "step 2 to leave the disks")
-        before = epochs()
-        labs.operate("query", "replay", "--step", 2)
-        with known_issue("replay-stops-a-large-run", always=False):
-            assert epochs() == before, "the run was suspended"

@@ -12,7 +12,6 @@ MARKS = {  # Each names files or test functions. A test may also carry the mark 
     "heavy": {"test_a_deletion_notices_a_skipped_snapshot_after_a_thousand_others",
               "test_a_leader_that_turns_very_slow_lets_another_lead",
               "test_a_series_stays_deleted_after_thousands_of_later_deletions",
-              "test_a_submitter_brings_back_its_replaced_run_without_an_alert",
               "test_digests_are_those_of_evolve",
               "test_every_digest_outlasts_the_history_and_the_disks",
               "test_every_simd_target",

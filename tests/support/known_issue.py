@@ -8,10 +8,10 @@ from support.program import ROOT
 
 
 @contextlib.contextmanager
-def known_issue(name, always=True):
+def known_issue(name):
     """The assertion or `wait_until` in this block is expected to fail, for the bug of journal/bugs/open/NAME.md.
 
-    Any other error fails the test, as does any failure outside the block. If the bug `always` shows, so does a pass.
+    Any other error fails the test, as does any failure outside the block, and so does a pass.
     """
     entry = f"journal/bugs/open/{name}.md"
     assert (ROOT / entry).exists(), f"{entry} does not describe this bug"
@@ -20,5 +20,4 @@ def known_issue(name, always=True):
     except (AssertionError, TimeoutError) as failure:
         first_line = str(failure).partition("\n")[0]
         pytest.xfail(f"{entry}: {first_line[:200]}")
-    if always:
-        pytest.fail(f"The bug of {entry} did not show. If it is fixed, move this test to the folder of its subject.")
+    pytest.fail(f"The bug of {entry} did not show. If it is fixed, move this test to the folder of its subject.")

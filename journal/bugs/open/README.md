@@ -3,7 +3,7 @@
 The [known issues](../../../README.md#known-issues) say what each means for a user. When one is fixed, move its entry to `../closed/`, and list it in [the index of closed bugs](../README.md).
 
 - [Researchers among many kept steps slow a large run severalfold](many-kept-steps-slow-the-run.md)
-- [A run on full disks can wait for room for ever (open)](run-can-wait-for-room-for-ever.md)
+- [A run on full disks can wait for room for ever (open in part)](run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](departures-wait-for-the-inventory.md)
 - [Three promises have exceptions that they do not state (open)](three-promises-have-exceptions.md)
 - [The digest is not cryptographic (open)](digest-is-not-cryptographic.md)
@@ -38,7 +38,7 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Snapshot files that a leader's crash has left can make `remove` refuse](left-over-snapshot-blocks-a-removal.md)
 - [After snapshots were taken away, removing a dead server can need `--force`, and new disks bring them back](receipts-are-not-handed-over.md)
 - [The first `submit` can replace a server's certificate, so that an open page finds no server](first-submit-changes-the-certificate.md)
-- [`submit` can be refused after a resting server's `--disk` has been raised](old-size-of-a-resting-disk.md)
+- [`submit` refuses runs that release 0.5 computed on the same disks](submit-refuses-runs-that-fitted.md)
 - [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)
 - [Thousands of waiting runs overload the leader (open)](thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](too-many-peers-in-a-mass-enrolment.md)

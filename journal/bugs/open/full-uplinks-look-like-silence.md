@@ -41,7 +41,7 @@ Six of those eight failed in the run's first three seconds. The witnesses' own l
 But in all six logs the link had under 400 bytes outstanding in the samples that we read, and a server's network thread had missed its ticks for 0.4 s or more as the run began. That is the fourth cause, and the crowded trials above may have measured the same.
 When the pools started 6 s apart on those cores, none of 24 had a false silence. So we had no case of the first two causes by which to judge a change, and made none. A connection of their own for probes remains to be tried.
 
-**The tests.** `tests/known_issues/test_saturated_uplinks.py`, which is unchanged and again expected to fail, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
+**The tests.** `tests/known_issues/shared_uplink_test.cpp`, which is expected to fail, `tests/cluster/test_saturated_uplinks.py`, `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
 By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.
 
 **The cost.** A server that hangs behind a full queue is noticed up to 1.5 s later. A new link starts with a window of 32 KB, and needs a few round trips to widen it. Each frame costs one more system call.

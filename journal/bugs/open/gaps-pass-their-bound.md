@@ -30,31 +30,15 @@ The time in which the others compute is free, since the bound allows for that st
 
 Those figures rest on an estimate, by which a young run's short logs load up to four times as fast as was measured for usual ones. With `--long-logs`, which charges the measured cost, the earlier hang costs 6.0 s.
 Of that, 1.8 s pass before the epoch ends, and 3.2 s go to loading the slices and repeating the step. As with the crash below, only a takeover within the step would shorten that, so no fix was tried.
-`tests/known_issues/test_early_hang_with_long_logs.py` shows it.
+`tests/known_issues/test_gaps_in_a_simulated_day.py` shows it.
 A trace of that opening shows that one backup at half speed loads for 1.74 s, and no other server for more than 0.68 s. Its one slice has 0.80 million particles, where the lost server's eight have 0.37 million on average.
 The simulated run has so few particles that its first cuts are rough. Those of a real run should differ by a few per cent, so part of the miss may belong to the model. That has not been confirmed, and the test is unchanged.
 
 **A witness that works ahead no longer prolongs the wait.** Two more fields in a commit gave `simulator_hang_8_s_into_a_large_run` another history, with a gap of 5.3 s. One slow witness was still busy 1.7 s into the silence, with a step beyond the one that could not commit.
 Such work now does not count. Of 16 seeds with a hang after 8 s, the gap went from 5.3 to 4.4, 8.9 to 6.7, 6.1 to 5.3 and 4.4 to 5.0 s in four, and the rest moved by at most 0.1 s. No seed had a further false epoch. **Five seeds still pass 5 s** (6, 8, 9, 10 and 16), where six did, and so does seed 10 with a hang after 12 s.
 
-The rough first cuts are now confirmed as part of the cause. The day's stand-in has eight blocks for each server, and one slow server got 2.8 million particles in place of 1.6. With every particle as a landmark (5abd20a2), 2 of 16 seeds missed at either time.
-That change is not in the tree, because its new histories show two further misses that are not mended: `--dead-links two-labs --dead-links-at 30 --seed 3` stands still for two steps and 6.9 s without ending its epoch, and `--dead-links scattered --dead-links-at 15 --seed 2` for two steps and 5.8 s, in which four epochs end.
-Traces of the same faults in neighbouring histories showed three likely causes. A detour goes through whoever answers a probe first, even a resting server at a tenth of the speed, where records then queued for over a second.
-A detour expires after 10 s although it is in use, and messages then waited for 1.3 s again. And `Links::tick` reports a peer of its own group as silent when the direct link is broken, even while a detour to it works, which ends the epoch.
-
-Commit 16874faf mends all three. It is not in the tree, because only these days have tried it, and the storms, drills and campaigns have not.
-Each column adds one change to the one before. The days had the finer cuts, the flags of `simulator_dead_links_*`, both kinds of cut at 15 and at 30 s, and the seeds 1 to 8.
-
-| Seconds beyond two steps | No mend | No resting forwarders | No report while a detour works | Detours in use are kept |
-|---|---|---|---|---|
-| Two labs at 30 s, seed 3 | 6.9 | 0.7 | 0.7 | 0.6 |
-| The worst of the other cuts between two labs | 3.6 | 2.4 | 2.4 | 2.4 |
-| Scattered at 15 s, seed 2 | 6.3 | 6.6 | 5.4 | 5.2 |
-| Scattered at 30 s, seed 2 | 3.3 | 8.0 | 5.6 | 5.6 |
-| The worst of the other scattered cuts | 2.2 | 3.1 | 3.1 | 3.1 |
-
-So the slow forwarder explains the first miss. Keeping detours adds a few steps to most days. The scattered cut of seed 2 still ends three or four epochs, for a cause that was not found, and it now misses at both times.
-In four of the 32 days no gap passed two steps at all, so their cut between two labs may have cut nothing.
+Finer first cuts and [a fairer blame](../closed/one-hang-was-held-against-a-lab.md) have since mended nearly all of those, and [three faults of detours](../closed/dead-link-in-a-group-ended-epochs.md) are mended too.
+One of 56 such days still has a gap of 5.2 s (seed 14, with the hang after 12 s). It comes before the hang: a server at a tenth of the speed is given work, and one step takes 4.2 s.
 
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear [are gone around](../closed/dead-links-between-labs-stopped-the-run.md).
@@ -65,7 +49,7 @@ So is, in a small run, [one just after step 0](../closed/spin-in-the-first-steps
 A side run's jobs have no such limit, so a spin in its first steps held it up for all of the 400 s that we waited, in eight seeds of eight (`tests/known_issues/test_early_spin.py`).
 No fix was built for that. A side run gives way to the active one, so its first jobs may well look like spins, and each false alarm would end the epoch of all runs.
 
-**The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
+**The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the tests `simulator_hang_*`.
 
 **One worker's fault on real machines.** On 80 machines with a mean step of 3 s, a power loss cost 10.9 s and a kill 9.9 s, where about 8 s are promised. [The costs of a recovery](../../trials/what-faults-cost.md) and one step add up to more than that bound, so it needs a takeover within the step, which was not built.
 In the simulated day on 80 servers a silent worker cost two steps and 1.6 to 2.1 s in four seeds. `tests/known_issues/test_gaps_in_a_simulated_day.py` has the worst.

@@ -52,4 +52,4 @@ With a fifth of the share for such replays, a step that a client was reading cam
 Of 61 lost steps of the main run, 18 were left at the limit. They came back steadily. Two replays worked toward each other through the longest stretch, of over 400 steps, at 1.7 and 1.1 steps a second, and the second began only 68 s after the loss.
 We found no long stretch that was computed twice, and built no fix. The record was not checked, and the campaign was not run again.
 
-**The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.
+**The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It stages the loss in the simulator. The campaign with seed 306 runs only on request, and excuses nothing but a wait for lost steps.

@@ -12,4 +12,4 @@ That would last as long as the run, so it breaks the promise that every past ste
 **What is left to do.** With memory for one copy, either the run stands still or the replay never works. `submit` could reserve memory for a second copy, but that halves the largest run, against P196.
 So all three promises hold only if a replay can compute from the disk, which would be a new way to take a step.
 
-**The test.** `tests/known_issues/test_memory_is_short.py`, which is expected to fail.
+**The test.** `tests/known_issues/test_no_memory_for_a_replay.py`, which is expected to fail.

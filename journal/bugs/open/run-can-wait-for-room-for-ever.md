@@ -1,12 +1,12 @@
 # A run on full disks can wait for room for ever
 
-**This bug is open.** Commit cee859a2 has the fix below. It is an ancestor of `main`, but not in its tree: it deletes stored slices by a new rule, and nobody but its author has tried it.
+**This bug is open in part.** The fix below does not act while a member is absent, nor for side runs.
 
 **Found by.** One run of the full tests, in which a pool of `test_no_room_to_recompute.py` did not reach step 91 in 240 s.
 
 **How it showed.** Half of the servers of an overfilled pool were lost. Two of the other three then stayed over 85% full, and the status said "too many disks are full" for good. Nothing was lost.
 
-**A wrong guess.** We had blamed [a change to the planning of room](old-size-of-a-resting-disk.md), and undid it. The stall happens without it.
+**A wrong guess.** We had blamed [a change to the planning of room](../closed/old-size-of-a-resting-disk.md), and undid it. The stall happens without it.
 
 **How it was repeated.** About thirty real pools did not stall. Neither did six seeds of the same pool in the simulator, with its 187,500 particles.
 But compaction runs on a thread of low priority, which a crowded machine starves. With that thread thirty times slower, three seeds of eight stalled, at steps 27, 95 and 101.
@@ -40,5 +40,7 @@ So such a pool may still wait until that member is back or removed. A side run's
 
 **The cost.** After an epoch without steps, the few steps that were finished but not committed are computed again.
 
-**The test** is `driftwell_sim --staged overfilled-after-losses`, in 87e69c3a, which is not in the tree either. The commits from cee859a2 to fa939c36 also make every expected failure show in every run, restore three loosened checks, and let campaign 306 fail on a wrong digest.
-They wait for an answer to four objections of their review. The flood's rate rose fivefold, so its test cannot notice a cheaper connection. The real pools that found this bug would run only in the simulator. Two tests of gaps would excuse any lack of commits. The overload by thousands of runs would have no test.
+**A review** by a model that did not write the fix looked for a way in which it could delete a step that is later shown.
+A store deletes nothing from its server's promise until the next commit, so the shortened holds cannot reach steps that the next epoch adopts or computes. And nobody joins an epoch that takes no steps, so its plan has only servers whose histories the leader has seen.
+
+**The tests.** `driftwell_sim --staged overfilled-after-losses` catches the planted bug `uncommitted-steps-fill-the-disks`, and `tests/cluster/test_overfilled_pool.py` has the real pools. No test shows what is left.

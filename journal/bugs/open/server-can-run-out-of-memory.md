@@ -38,4 +38,4 @@ Cutouts, tracks and wide queries now claim their peak from `AnswerMemory`, which
 The scrub and the copying of slices claim nothing, and a holder keeps the cells of its largest picture. We did not find what made the one peak of 224 MB. The two other servers of that trial reached 163 and 169 MB.
 To keep 60 MB more from the particles would refuse runs that release 0.6 computes. A move waits only briefly, so an answer that is in a long scan can outlast the wait.
 
-**The test.** `tests/known_issues/test_memory_is_short.py`, which may still fail. It reached 272 MB on release 0.6, and 149 to 156 MB in three runs now.
+**The tests.** `tests/known_issues/full_server_test.cpp` shows what a full server admits, and `test_memory_is_short.py` floods a real pool until it passes its limit. Both are expected to fail.

@@ -54,4 +54,4 @@ All of the test's other checks held, with 11 s after the restart and 16 s after 
 - A server that has fetched its pieces takes them into its log all at once. That kept it silent for 0.7 s, where 0.9 s ends the epoch. Thousands of long histories were not tried.
 - `revoke` checks each run's history and snapshots in turn. We stopped it after 80 s, when single requests took 2 s.
 
-**The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood, and is expected to fail on a crowded machine. It runs only with `DRIFTWELL_LONG_TESTS`. Beside that second trial it failed as expected, with two changes of the lead.
+**The test.** `tests/known_issues/test_four_thousand_runs.py` repeats the flood, with the whole pool on one core, and is expected to fail. It runs only with `DRIFTWELL_LONG_TESTS`. Beside that second trial it failed as expected, with two changes of the lead.

@@ -10,4 +10,4 @@ By reading, newcomers get slices before the cluster configuration lists them. Un
 **What was tried.** The fix of [the other cause](../closed/too-many-peers-after-a-labs-failure.md) concerns only probes. A budget at the sender cannot help either, since about a hundred of those links were opened from the other end.
 Newcomers would have to own nothing until they are listed, or the plan would have to carry the groups. Either changes how every pool grows, and neither was built.
 
-**The test.** `tests/known_issues/test_peers_in_a_mass_enrolment.py`, which takes minutes, and so runs only with `DRIFTWELL_LONG_TESTS=1`.
+**The test.** `tests/known_issues/test_peers_in_a_mass_enrolment.py`, which is expected to fail with 200 simulated servers.

@@ -1,24 +1,23 @@
-"""Five servers, each behind an uplink of 10 Mbit/s that its share of the particles fills for seconds."""
+"""Five servers, each behind an uplink of 10 Mbit/s that its share of the particles fills for seconds.
+
+A sound server can still be taken for silent now and then, which tests/known_issues/shared_uplink_test.cpp shows."""
 
 import os
-import re
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 
-from support.known_issue import known_issue
-
+IC = "plummer:n=400000,seed=1"
 NAMES = "abcde"
 FIRST_GROUP = 5001
 
 
-def count_false_silences(folder):
+def advance_through_a_loss(folder):
     """Runs in a network of its own. Each server's packets are told apart by its group."""
     from support.consortium import Consortium
-    from support.program import BINARY
+    from support.program import BINARY, evolve_digests
 
     commands = ["ip link set lo up mtu 1500", "tc qdisc add dev lo root handle 1: htb", "nft add table inet uplinks",
                 "nft 'add chain inet uplinks out { type filter hook output priority 0; }'"]
@@ -32,23 +31,21 @@ def count_false_silences(folder):
             command = [BINARY, "server", *labs.flags(name, labs.invite(name)), *(["--found"] if name == "a" else [])]
             labs.launch(name, command, name, group=FIRST_GROUP + number)
         labs.wait_for_members(*NAMES)
-        labs.operate("submit", "--ic", "plummer:n=400000,seed=1")
-        time.sleep(20)
+        labs.operate("submit", "--ic", IC)
+        labs.advance(3)
         labs.servers["e"].kill()  # The others then fill their uplinks with its slices.
-        time.sleep(30)
-        return sum(re.search(r" ends: (. hears nothing from [a-d]|.*links that stall)", line) is not None
-                   for name in NAMES for line in labs.log(name).read_text().splitlines())
+        labs.advance(6)
+        labs.assert_digests(lambda steps: evolve_digests(IC, steps))
 
 
-def test_full_uplinks_get_no_sound_server_blamed(tmp_path):
+def test_the_run_goes_on_behind_full_uplinks(tmp_path):
     probe = "unshare --net sh -c 'nft list ruleset && tc qdisc add dev lo root handle 1: htb'"
     if subprocess.run(probe, shell=True, capture_output=True).returncode != 0:
         pytest.skip("shaping traffic needs root, nftables and tc")
     tests = str(Path(__file__).resolve().parents[1])
-    subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": tests}, check=True)
-    with known_issue("full-uplinks-look-like-silence", always=False):
-        assert (tmp_path / "ended").read_text() == "0", "epochs ended because of a sound server"
+    subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": tests},
+                   check=True)
 
 
 if __name__ == "__main__":
-    Path(sys.argv[1], "ended").write_text(str(count_false_silences(Path(sys.argv[1]))))
+    advance_through_a_loss(Path(sys.argv[1]))
