@@ -7,6 +7,7 @@
 
 #include "balance/params.h"
 #include "cli/admin/pool_folder.h"
+#include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cli/local/enrolment.h"
@@ -18,6 +19,7 @@
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
+#include "cli/run_end.h"
 #include "cli/run_options.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/run_list.h"
@@ -221,7 +223,8 @@ bool bring_back_if_replaced(const RunFolder& folder, MetadataRecord& record, con
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_recoverable(run)) continue;
     if (run_id_text(run.id()) == id) {
-      spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
+      if (const std::string why = clash_of_names(config, run, ""); !why.empty()) throw InputError("{}", why);
+      tell_of_recovery(config, run);
       const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
       config.mutable_retention()->clear_losses();  // They were found without this run.
       recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
@@ -258,7 +261,7 @@ Started resume(const RunFolder& folder, const LocalPool& pool, Options& options)
     started.is_brought_back = bring_back_if_replaced(folder, record, options.resumed_run);
     const Followed followed = choose_run(RunList(run_list_json(record.config, record.histories)), options);
     started.run = followed.run;
-    if (options.run.until) options.run.steps = options.run.step_until(*find_run(record.config, started.run));
+    if (options.run.until) options.run.steps = step_at_time(*find_run(record.config, started.run), *options.run.until);
     prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size(),
                       followed.is_left_as_it_is);
     return started.run;
@@ -359,7 +362,7 @@ void run(Options options) {
   if (is_new) ic = options.physics.resolve();
   if (ic) check_memory(ic->count, shape.servers);
   if (ic && options.run.until) {
-    options.run.steps = options.run.step_until(describe_run(*ic, {}));
+    options.run.steps = step_at_time(describe_run(*ic, {}), *options.run.until);
     options.run.apply(settings);
   }
 
