@@ -782,6 +782,7 @@ Review: pending.
 ## Every expected failure must show
 
 `known_issue` lost `always=False`, so an expected failure that passes fails the tests. [The decision](decisions/expected-failures-that-always-show.md) lists the new form of each, and answers the four objections to the first attempt.
+The two expected failures of an early hang are gone, since it is mended: 60 seeds on 24 servers and 12 on 40 showed no miss. Their flags are now those of ordinary tests.
 Two earlier commits came back unchanged with it. "Restore the checks of owed steps and of a recheck" gives a run its 170,000 particles again, demands a shown step's digest where one phrase was forbidden, and gives a faulty server 10 steps in place of 20.
 "Tell the slow return of lost steps from other findings" lets campaign 306 excuse only a wait for lost steps, and campaign 213 nothing.
 

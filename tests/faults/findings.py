@@ -1,5 +1,5 @@
-"""Runs a long campaign, and tells the complaints that journal/bugs/open/many-lost-steps-come-back-slowly.md explains from all
-others."""
+"""Runs a long campaign, and tells the complaints that journal/bugs/open/many-lost-steps-come-back-slowly.md explains
+from all others."""
 
 import collections
 import json

@@ -12,7 +12,6 @@ POOL = "--servers 24 --slow-from-start --slowdown 0 --day 0 --long-logs --worst-
 FAULTS = {
     "the leader's lab fades": "--healthy 30 --dead-links fading-lab --dead-links-at 15 --longest-delay 5",
     "a worker falls silent": "--healthy 36 --pause 60 --pause-at 24 --longest-delay 2",
-    "a worker hangs early": "--healthy 22 --pause 60 --pause-at 6 --longest-gap 5 --most-false-epochs 1",
 }
 # One seed in eight or more misses the bound. Any change to the product gives each seed another history, so no single
 # one can be relied on.

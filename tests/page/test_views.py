@@ -222,7 +222,10 @@ def test_a_hung_server_holds_the_picture_no_longer_than_the_panels(page, start_p
     page.driver.execute_script("""
         const start = setTimeout;
         window.waits = [];
-        window.setTimeout = (task, ms) => start(() => { waits.push([ms, `${task}`.includes('giveUpOn')]); task(); }, ms);
+        window.setTimeout = (task, ms) => start(() => {
+            waits.push([ms, `${task}`.includes('giveUpOn')]);
+            task();
+        }, ms);
     """)
     own.signal(signal.SIGSTOP)
     page.find("#slider").send_keys(Keys.HOME)

@@ -30,7 +30,6 @@ The time in which the others compute is free, since the bound allows for that st
 
 Those figures rest on an estimate, by which a young run's short logs load up to four times as fast as was measured for usual ones. With `--long-logs`, which charges the measured cost, the earlier hang costs 6.0 s.
 Of that, 1.8 s pass before the epoch ends, and 3.2 s go to loading the slices and repeating the step. As with the crash below, only a takeover within the step would shorten that, so no fix was tried.
-`tests/known_issues/test_gaps_in_a_simulated_day.py` shows it.
 A trace of that opening shows that one backup at half speed loads for 1.74 s, and no other server for more than 0.68 s. Its one slice has 0.80 million particles, where the lost server's eight have 0.37 million on average.
 The simulated run has so few particles that its first cuts are rough. Those of a real run should differ by a few per cent, so part of the miss may belong to the model. That has not been confirmed, and the test is unchanged.
 
@@ -38,7 +37,8 @@ The simulated run has so few particles that its first cuts are rough. Those of a
 Such work now does not count. Of 16 seeds with a hang after 8 s, the gap went from 5.3 to 4.4, 8.9 to 6.7, 6.1 to 5.3 and 4.4 to 5.0 s in four, and the rest moved by at most 0.1 s. No seed had a further false epoch. **Five seeds still pass 5 s** (6, 8, 9, 10 and 16), where six did, and so does seed 10 with a hang after 12 s.
 
 Finer first cuts and [a fairer blame](../closed/one-hang-was-held-against-a-lab.md) have since mended nearly all of those, and [three faults of detours](../closed/dead-link-in-a-group-ended-epochs.md) are mended too.
-One of 56 such days still has a gap of 5.2 s (seed 14, with the hang after 12 s). It comes before the hang: a server at a tenth of the speed is given work, and one step takes 4.2 s.
+With `--long-logs`, twelve seeds now have gaps of at most 4.2 s, and `simulator_hang_with_long_logs` demands the bound.
+One of 56 days without it still has a gap of 5.2 s (seed 14, with the hang after 12 s). It comes before the hang: a server at a tenth of the speed is given work, and one step takes 4.2 s.
 
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear [are gone around](../closed/dead-links-between-labs-stopped-the-run.md).

@@ -96,7 +96,7 @@ class Day {
   std::set<ServerId> struck_;
   std::map<ServerId, Core*> cores_;
   std::deque<Host*> guests_;  // The oldest first.
-  ServerId to_pause_ = 0;  // At its next kick.
+  ServerId to_pause_ = 0;     // At its next kick.
   std::mt19937_64 wander_random_{options_.seed};
   std::map<ServerId, balance::HostLoad> host_loads_;
 };
