@@ -11,6 +11,8 @@ The entries are in `closed/`. [The open bugs](open/README.md) have an index of t
 
 Many of these mended a forecast of the pool's bytes, which [slots and leases](../decisions/slots-and-leases.md) have replaced.
 
+- [A disk quota stopped the pool](closed/quota-stopped-the-pool.md)
+- [`submit` accepted more copies than the pool has machines](closed/more-copies-than-machines.md)
 - [Interrupted uploads took room for a day, and were not counted](closed/abandoned-uploads.md)
 - [Servers that were away for seconds cost kept steps](closed/absent-servers-cost-kept-steps.md)
 - [A run that `submit` accepted stood still for good](closed/accepted-run-never-ends.md)
@@ -75,6 +77,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [A second revocation marked a sound run, if the first had been undone](closed/revocation-after-an-undo-marked-a-sound-run.md)
 - [Snapshots that were due of false steps kept `revoke` from mending a run](closed/due-snapshots-block-a-mend.md)
 - [A hostile leader's holds on single steps stayed until their run was deleted](closed/invented-holds-outlast-a-revocation.md)
 - [A hostile leader could leave the pool's clock just short of its overflow](closed/clock-near-its-overflow.md)
@@ -197,6 +200,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Removing servers
 
+- [`leave --dir` left only one copy of old steps and snapshots behind](closed/local-leave-made-one-copy.md)
 - [A removed server that was still in the tree crashed the leader](closed/released-server-crashed-the-leader.md)
 - [Removing all seeds at once cut the operator off](closed/all-seeds-removed-at-once.md)
 - [No branch or replay began while the only server of the second machine was leaving](closed/branch-waits-for-a-leaving-server.md)
@@ -242,6 +246,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replacing and recovering runs
 
+- [A replacement that never took place deleted an older run for good](closed/withdrawn-replacement-deleted-an-older-run.md)
+- [The steps of a run that was brought back were taken for lost ones](closed/let-go-steps-were-called-lost.md)
 - [`run --dir --run ID` brought a replaced run back over a third run's name](closed/local-recovery-took-a-name.md)
 - [A branch with another time step ended at another time than its parent](closed/branch-missed-its-parents-end.md)
 - [A branch got its grandparent's physics](closed/branch-got-its-grandparents-physics.md)
@@ -262,6 +268,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Stopped folders and local runs
 
+- [After a local resume, revoking a former server marked no step](closed/local-resume-forgot-its-former-servers.md)
 - [`accept-loss` did not let older folders go on](closed/accept-loss-did-not-suffice.md)
 - [A command for the copy of a run's folder reached the original](closed/command-for-a-copy.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](closed/copy-emptied-the-original.md)
@@ -294,6 +301,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [The status called a repair finished while snapshots had one copy](closed/status-hid-files-with-one-copy.md)
+- [Snapshots of replaced and deleted runs were lost with no alert](closed/snapshots-were-lost-in-silence.md)
+- [After snapshots were taken away, removing a dead server could need `--force`, and new disks brought them back](closed/taken-snapshots-came-back.md)
+- [Files of an abandoned writing stayed beside a snapshot](closed/left-over-snapshot-blocked-a-removal.md)
+- [A snapshot was given up while only an absent server had its digest](closed/snapshot-skipped-for-an-absent-digest.md)
+- [A snapshot that release 0.7 wrote during a doubt kept its mark after a recheck](closed/mark-of-0-7-outlasted-a-recheck.md)
 - [While a server was away, lost copies of other servers' snapshots were not made again](closed/absent-server-held-up-others-copies.md)
 - [A snapshot's file got a final 404 while its holders were away](closed/absent-snapshot-got-a-404.md)
 - [A snapshot kept its mark of doubt after a recheck had settled that](closed/settled-doubt-stayed-in-snapshots.md)
@@ -354,6 +367,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Commits and digests
 
+- [No sum covered a record between its making and its writing](closed/no-sum-covered-a-record.md)
 - [A server that lacked many commits could stand for election for ever, and never fetch them](closed/candidate-never-fetches-its-commits.md)
 - [A resume on fewer servers deleted the only copies of old digests](closed/digests-lost-with-surplus-folders.md)
 - [A power cut could lose digests](closed/digests-not-synced.md)
@@ -374,6 +388,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [A sound server with a costly slice was taken for hung](closed/costly-slice-was-taken-for-hung.md)
+- [A firewall that rejects calls had sound servers expelled](closed/rejecting-firewall-expelled-servers.md)
 - [An old CPU had to compute when only its disk was needed](closed/old-cpu-computed-for-a-copy.md)
 - [A hung thread or disk stopped the run for 7 s](closed/blocked-server-costs-seven-seconds.md)
 - [A server without a link to the leader stayed out for good](closed/call-dials-a-dead-link.md)
@@ -404,7 +420,18 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [The `groups` of a branch began with the first step of a later ancestor](closed/groups-began-with-a-strangers-step.md)
+- [`shape` called a shell converged while it shrank to a needle](closed/collapsing-shells-were-called-converged.md)
+- [`groups`, `bound` and `follow=group` missed the nucleus of a large system](closed/sampled-systems-missed-their-nucleus.md)
+- [A resting disc had a velocity, a patch for its bound mass, and satellites](closed/resting-discs-moved.md)
+- [Galaxies were guessed from the bits of IDs](closed/galaxies-were-guessed-from-ids.md)
+- [A branch's history had one step in its parent's units](closed/history-kept-the-parents-units.md)
+- [Series that followed a run shut every other token out](closed/live-series-shut-others-out.md)
+- [One silent server stalled all series, and their keepers held up its removal](closed/silent-server-stalled-series.md)
+- [A series' row named a step that was gone, and `history` did not wait](closed/row-named-a-step-that-was-gone.md)
+- [A long `bound` lost its step, and its series kept beginning again](closed/long-query-lost-its-step.md)
 - [The reader of lists knew words, and no cells](closed/lists-had-no-cells.md)
+- [The potential lacked the wells of a crowd of heavy particles](closed/crowd-of-heavy-particles-had-no-wells.md)
 - [A stripped group left the list, and its nucleus had its mass](closed/merged-groups-come-back.md)
 - [Some queries timed out under the full load](closed/some-queries-time-out.md)
 - [The columns of a list were mixed, and exact IDs in floating point were refused](closed/columns-of-a-list-were-mixed.md)
@@ -507,6 +534,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Signs of life ended long queries, in a current Python and behind a reverse proxy](closed/signs-of-life-ended-long-queries.md)
 - [A full or failing disk answered with a 500](closed/failing-disk-answered-500.md)
 - [Under `ulimit -v`, one token could keep other researchers out](closed/one-token-takes-all-threads.md)
 - [A large `ulimit -s` stopped a server](closed/large-stacks-stopped-a-server.md)
@@ -521,6 +549,14 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [yt selected particles of type 0 outside a region, and `external=[]` was ignored](closed/yt-selected-gas-outside-a-region.md)
+- [The page's view turned to another run](closed/page-turned-to-another-run.md)
+- [IDs that yt had read could not be given back, and `frame` refused `sources`](closed/arrays-from-yt-were-not-taken.md)
+- [`to_potential` forgot a parent's external potentials](closed/potential-forgot-the-parents-halo.md)
+- [Plots through the reader for yt wrapped round, or left particles out](closed/yt-plots-wrapped-round.md)
+- [`query --out` wrote JSON or PNG into a file named `.h5`](closed/query-misnamed-its-files.md)
+- [Clients left the only server that they could reach, and stayed with one that could not answer](closed/client-left-its-only-server.md)
+- [`export` wrote another run after its server had died](closed/export-wrote-another-run.md)
 - [The page froze, missed replacements and named dead servers](closed/page-on-slow-runs.md)
 - [A branch's energy error counted the change of physics](closed/branchs-energy-error-was-its-parents.md)
 - [The clients changed some selections without a word](closed/clients-changed-a-selection.md)
@@ -656,6 +692,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Physics
 
+- [Forces on satellites missed their accuracy](closed/satellites-missed-the-accuracy.md)
 - [The advised step ignored the thickness of a flattened potential](closed/advised-step-ignored-a-sheet.md)
 - [The audit barred sound servers in a large pool with small slices](closed/audit-barred-sound-servers.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](closed/clumps-on-the-position-grid.md)
@@ -699,6 +736,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [A new run with an ID that release 0.7 had deleted wrote over that run's snapshots](closed/id-that-0-7-deleted-came-back.md)
+- [A series joined two releases' answers](closed/series-joined-two-releases.md)
 - [The work after release 0.8 changed physics version 12 and wire version 14 in place](closed/physics-version-12-changed-in-place.md)
 - [Early in an upgrade from 0.6, `leave` was refused for an upgraded server with a deleted run's snapshot](closed/leave-was-refused-early-in-an-upgrade.md)
 - [One command of a newer program left a pool dead after its upgrade](closed/new-order-to-an-old-pool.md)

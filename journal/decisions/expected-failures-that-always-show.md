@@ -7,12 +7,13 @@ The test of campaign 306 excused any failure, even a wrong digest.
 
 | The bug | How it is shown |
 |---|---|
-| The three bugs of owed steps, a replay without memory, the slow return of lost steps, a submitter's alert, and too many peers | Staged situations of the simulator. Of four seeds, three showed the slow return, and all showed each of the others |
+| The three bugs of owed steps, a replay without memory, the slow return of lost steps, and too many peers | Staged situations of the simulator. Of four seeds, three showed the slow return, and all showed each of the others |
 | Gaps beyond their bound | The simulated day on 24 servers, with the fault aimed where it costs most |
 | Full uplinks | A unit test of the send window. The real pool must go on with the right digests |
 | A full server's memory | A unit test of what it admits. The real pool gets six kinds of query in place of three, until it passes its limit |
 | An expired invitation | The honest servers are paused, so that none can reach the victim first |
 | A flood from many addresses | As before. A connection costs 53 to 66 µs, where 20 are allowed, and crowded cores only add to that |
+| A pause that a clock hides | A real pool. Whether a request or the news of the deletion is read first is a race, so up to 20 pauses are tried |
 | Thousands of runs | As before, on request. It needs a leader that is short of CPU time, so the whole pool now gets one core |
 
 **One seed is not enough.** A seed repeats exactly, but a change to the product can give it another history. So these tests try seeds in turn, and stop at the first that shows the bug. The situations may try eight, and the day's faults 60.

@@ -235,7 +235,7 @@ void bring_back_a_submitters_run(const Actors& actors) {
     admin.ask(recovery);
     return actors.world.timeline.run(5s, [&] { return old.end() >= end; });
   });
-  expect(actors.world.timeline, !*has_alerted, "a submitter's run raises an alert for others");
+  require(!*has_alerted, "a submitter's run raises an alert for others");
 }
 
 }  // namespace driftwell::sim

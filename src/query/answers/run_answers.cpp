@@ -12,6 +12,7 @@
 #include "query/answers/snapshots.h"
 #include "query/client_wait.h"
 #include "query/records.h"
+#include "query/shortage.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -53,11 +54,13 @@ std::string why_waiting(const PoolView& view) {
   return fmt::format("it waits for its turn while the pool works on run {}", active.name());
 }
 
-// Whether a client that follows the run has news other than a commit.
-bool has_changed(const PoolView& before, const PoolView& now) {
+// Whether a client that follows the run has news other than a commit. Only the page in protobuf tells of the pool's
+// snapshots, and only a client that gets those or names no run cares which is the default.
+bool has_changed(const PoolView& before, const PoolView& now, bool is_protobuf, bool names_run) {
   const auto default_id = [](const PoolView& view) { return default_run(*view.config, view.histories).id(); };
-  return is_at_rest(now) != is_at_rest(before) || snapshots_pending(now) != snapshots_pending(before) ||
-         now.run().state() == pb::Run::FAILED || default_id(now) != default_id(before);
+  return is_at_rest(now) != is_at_rest(before) || now.run().state() == pb::Run::FAILED ||
+         (is_protobuf && snapshots_pending(now) != snapshots_pending(before)) ||
+         ((is_protobuf || !names_run) && default_id(now) != default_id(before));
 }
 
 // Whether any run has steps to compute or snapshots to write.
@@ -87,11 +90,15 @@ Json describe_replays(const PoolView& view) {
   return replays;
 }
 
-Json describe(const pb::Shortfall& shortfall) {
-  return {{"steps", shortfall.steps()},
-          {"bytes", shortfall.bytes()},
-          {"unreadable_steps", shortfall.unreadable_steps()},
-          {"unchecked_steps", shortfall.unchecked_steps()}};
+Json describe(const Shortage& shortage) {
+  return {{"steps", shortage.steps},
+          {"snapshots", shortage.snapshots},
+          {"series", shortage.series},
+          {"bytes", shortage.bytes},
+          {"unreadable_steps", shortage.unreadable_steps},
+          {"unreadable_snapshots", shortage.unreadable_snapshots},
+          {"unchecked_steps", shortage.unchecked_steps},
+          {"unchecked_servers", shortage.unchecked_servers}};
 }
 
 Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
@@ -217,6 +224,15 @@ size_t length_of_page(const PoolView& view, const std::vector<const pb::Commit*>
 
 // Encodes one commit at a time, since a whole page takes several times as much memory as a tree of values as it does as
 // text.
+// The run whose units a commit's energies have. At the step where a branch parts, that is an ancestor of `origin`.
+const pb::Run& measurer_of(const PoolView& view, const pb::Run& origin, const pb::Commit& commit) {
+  if (commit.step() != origin.first_step()) return origin;
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    if (history_of(view.histories, run->id()).find({commit.step()}) == &commit) return *run;
+  }
+  return origin;
+}
+
 HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
   Bytes body = fmt::format(R"({{"run":{},"waiting":{},"commits":[)", json_text(describe_run(view)),
                            json_text(why_waiting(view)));
@@ -226,7 +242,9 @@ HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::C
     if (commit != commits.front()) body += ',';
     const Step step{commit->step()};
     const pb::Run& origin = run_with_step(*view.config, view.run(), step);
-    body += json_text(marked(commit_json(origin, *commit, {origin, units}), standing_of(doubts, step, step)));
+    Json json = commit_json(origin, *commit, {measurer_of(view, origin, *commit), units});
+    json["time"] = time_of(origin, step) * UnitChange(origin, units).time();
+    body += json_text(marked(std::move(json), standing_of(doubts, step, step)));
   }
   body += "]}\n";
   HttpResponse response{.body = std::move(body)};
@@ -310,7 +328,7 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
                {"kept", kept_step_numbers(config, view.run(), view.histories)},
                {"replays", describe_replays(view)},
                {"alerts", alerts_of(view, std::move(signed_alerts))},
-               {"short_of_copies", describe(config.retention().shortfall())},
+               {"short_of_copies", describe(shortage_of(view))},
                {"servers", describe_servers(view, *reply)}});
   json.update(usage_json(config, view.histories, *reply));
   HttpResponse response = json_response(json);
@@ -334,7 +352,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const auto has_news = [&](const PoolView& newest) {
     const PoolView now = newest.for_run(pool.run);
-    if (has_changed(before, now)) return true;
+    if (has_changed(before, now, format == "protobuf", request.captures.contains("run"))) return true;
     return has_shown(now.for_step(Step{from}), Step{from}) &&
            Step{from} <= end_of_waiting_branch(now).value_or(Step{from});
   };

@@ -22,7 +22,7 @@ SeriesHandover::SeriesHandover(const PoolAccess& pool, OrderBook& orders, Series
 
 Handover SeriesHandover::of(const Leaver& leaver) {
   // An order that has missed the leader is on a majority, and so on a server other than the leaver.
-  if (leaver.is_own_wish && orders_.is_empty()) return Handover::safe();
+  if (leaver.is_restart && orders_.is_empty()) return Handover::safe();
   const Instant now = pool_.watch.now();
   const std::lock_guard lock(mutex_);
   Case& one = cases_[leaver.id];
@@ -84,7 +84,7 @@ std::string SeriesHandover::spread_orders(const Leaver& leaver, const std::set<S
   if (orders_.is_empty()) return "";
   const ViewPtr view = pool_.watch.view();
   // Whoever asks a majority after the removal must meet one of them.
-  size_t missing = leaver.is_own_wish ? 1 : std::max((stayers.size() + 1) / 2, std::min(kKeepers, stayers.size()));
+  size_t missing = leaver.is_restart ? 1 : std::max((stayers.size() + 1) / 2, std::min(kKeepers, stayers.size()));
   for (const ServerId server : orders_.roll_call(stayers)) {
     if ((server == view->self || orders_.compare_with(server)) && --missing == 0) return "";
   }
@@ -95,8 +95,7 @@ std::string SeriesHandover::spread_orders(const Leaver& leaver, const std::set<S
 uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<ServerId>& stayers) {
   const ViewPtr view = pool_.watch.view();
   std::vector<SeriesOrder> orders = orders_.undeleted();
-  auto open = static_cast<uint64_t>(
-      std::ranges::count(orders, State::OPEN, [](const SeriesOrder& order) { return order.state.stage(); }));
+  uint64_t reopened = count_reopened(orders);
   // Clients get a series as soon as any two servers have all of it, which can be before its keepers are named.
   for (SeriesOrder& order : orders) {
     if (order.state.stage() != State::OPEN || std::ranges::count(order.state.keepers(), leaver.id) > 0 ||
@@ -114,16 +113,16 @@ uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<Server
   uint64_t missing = 0;
   for (const SeriesOrder& order : orders) {
     std::vector<ServerId> servers = ranking(*view->config, order.state);
-    const size_t needed = leaver.is_own_wish ? 1 : std::clamp<size_t>(servers.size(), 1, kKeepers);
+    const size_t needed = leaver.is_restart ? 1 : std::clamp<size_t>(servers.size(), 1, kKeepers);
     std::erase_if(servers, [&](ServerId server) { return !present.contains(server); });
     const uint64_t lacks = keeper_.count_missing_rows(order, servers, needed);
     // Rows that are nowhere but on a dead server are computed again, and its staying would not hasten that. Nor
     // would that of a server whose rows a revocation has voided.
     const bool are_lost = leaver.is_down ? keeper_.count_missing_rows(order, servers, 1) > 0
                                          : keeper_.count_rows_on(order, leaver.id) == 0;
-    if (order.state.stage() == State::WHOLE && lacks > 0 && open < kOfThePool.open) {
+    if (order.state.stage() == State::WHOLE && lacks > 0 && reopened < kMaxReopened) {
       keeper_.reopen(order.state);
-      ++open;
+      ++reopened;
     }
     if (!are_lost) missing += lacks;
   }
