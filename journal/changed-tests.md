@@ -810,3 +810,10 @@ Two earlier commits came back unchanged with it. "Restore the checks of owed ste
 "Tell the slow return of lost steps from other findings" lets campaign 306 excuse only a wait for lost steps, and campaign 213 nothing.
 
 Review: pending.
+
+## A pause that a clock hides must show
+
+`test_pause_that_a_clock_hides.py` accepted both outcomes. It now tries up to 20 pools, and fails if none shows the bug. Twelve of twelve did.
+The situation `submitters-run-brought-back` demands that no alert is shown, now that its bug is fixed.
+
+Review: pending.

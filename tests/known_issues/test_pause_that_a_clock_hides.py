@@ -15,8 +15,9 @@ def submit(labs, seed):
     return json.loads(done.stdout)["id"]
 
 
-def test_it_does_not_answer_from_a_run_that_was_deleted_meanwhile(tmp_path):
-    with ConsortiumWithClocks(tmp_path, list("abc")) as labs:
+def answers_from_a_deleted_run(folder):
+    folder.mkdir()
+    with ConsortiumWithClocks(folder, list("abc")) as labs:
         labs.form(list("abcd"))
         deleted = submit(labs, 1)
         wait_until(lambda: labs.request_succeeds("d", "/v1/runs/x/steps/1/sums"), "the run")
@@ -32,5 +33,11 @@ def test_it_does_not_answer_from_a_run_that_was_deleted_meanwhile(tmp_path):
             labs.clocks.pretend_suspend("d", -hidden_s)
             labs.servers["d"].signal(signal.SIGCONT)
         answers = [each.result() for each in asked]
-    with known_issue("pause-that-a-clock-hides", always=False):
-        assert deleted not in {answer.headers["Driftwell-Run-Id"] for answer in answers if answer.status == 200}
+    return deleted in {answer.headers["Driftwell-Run-Id"] for answer in answers if answer.status == 200}
+
+
+def test_it_does_not_answer_from_a_run_that_was_deleted_meanwhile(tmp_path):
+    """The woken server may happen to read the news of the deletion before any request, so several pools are tried."""
+    has_shown = any(answers_from_a_deleted_run(tmp_path / str(trial)) for trial in range(20))
+    with known_issue("pause-that-a-clock-hides"):
+        assert not has_shown
