@@ -17,6 +17,7 @@ These entries record measurements and checks, with the figures of their day. [Pe
 - [Reaching full size](the-full-size-run.md): from 379 steps an hour on 600 machines to 3,216, and what each cause was.
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [What the fixes cost together](cost-of-the-fixes.md), and [every run of the full tests](runs-of-the-tests.md) on the way.
+- [Repeating the unit tests that depend on timing](repeating-the-unit-tests.md), 200 times on crowded cores.
 - [What the fixes to release 0.6 cost](cost-of-the-fixes-to-0-6.md): fewer steps on the working day, and slower wide queries.
 - [What a day writes](bytes-written.md): logs, sorted steps and bases, and why 10 bytes are out of reach.
 - [How much margin the forces have](margin-of-the-forces.md): a third of the limits in round systems, nearly all in faint streams, and three ways to measure the error in a run.
