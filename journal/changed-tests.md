@@ -783,6 +783,52 @@ Each process now has a folder of its own, and 200 runs passed. No assertion has 
 - The tests of one copy after `leave --dir`, and of a submitter's recovered run, have moved from `known_issues` to `cluster`. They make the same assertions, which must now hold.
 - With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
 
+Review: pending.
+
+## Two referees of the simulator excuse less
+
+- The referee of copies excused one repetition of any first copy whose step had once had a hold of its own. It now also demands that the leader ordered that copy while it showed the step as held.
+- The referee of storage saw a wait for room begin, but not end. An upload that ends for room is now excused only if, besides the old conditions, one leader has waited for the promised time without a break. A leader that crashes still counts as waiting until it restarts.
+
+Review: pending.
+
+## A seed's limit is a count of events
+
+A seed of the simulator was killed after 60 s of CPU time, which crowded cores stretch. It now fails after ten million events, and in proportion for pools of over 20 servers, as before. A loop within one event ends after 30 to 60 s of CPU time.
+Drills run 140,000 to 190,000 events in a second of CPU time, so the limit is the same for them. It is later in time for seeds whose events are dearer, such as those with 10,000 particles, which run 13,000 a second. The limit only ends seeds that never come to rest, and no promise rests on it.
+The largest counts were 0.5 million in 300 storms, 2.5 million in the drills, and 15 million of the 40 allowed in the drills of 80 servers.
+
+Review: pending.
+
+## Two bounds moved from real time to a virtual clock
+
+- `test_hang_at_a_change_of_run.py` demanded 4 real seconds. The situation `hang-at-a-change-of-run` demands the same 4 s in ten seeds, from when the resume is shown, and catches the planted bug `hang-awaited-until-a-step-is-stored`. The real test still demands that the run goes on, and now also that the thread is named.
+- `test_a_hung_server_holds_the_picture_no_longer_than_the_panels` demanded 15 real seconds. It now demands the same of the page's own timers: of the sum of those that gave up on an answer, and of any single one.
+- The situation of a side run's spin fails if it finds no holder, where it passed unstaged.
+- The tests of an early hang take three seeds each, where they took one. The two new ones missed the bound before the fix.
+
+Review: pending.
+
+## The test of shares in a collapse has fixed speeds
+
+`test_shares_stay_bounded_through_the_densest_moment` is back on the ordinary cores, with the same scene and limit. Its servers are real, but tell the balancer fixed speeds (`tests/support/fixed_speeds.cpp`), of which some are twice the others. So the shares follow the collapse and uneven speeds, and not the machine's other work.
+
+Review: pending.
+
+## Every expected failure must show
+
+`known_issue` lost `always=False`, so an expected failure that passes fails the tests. [The decision](decisions/expected-failures-that-always-show.md) lists the new form of each, and answers the four objections to the first attempt.
+The two expected failures of an early hang are gone, since it is mended: 60 seeds on 24 servers and 12 on 40 showed no miss. Their flags are now those of ordinary tests.
+Two earlier commits came back unchanged with it. "Restore the checks of owed steps and of a recheck" gives a run its 170,000 particles again, demands a shown step's digest where one phrase was forbidden, and gives a faulty server 10 steps in place of 20.
+"Tell the slow return of lost steps from other findings" lets campaign 306 excuse only a wait for lost steps, and campaign 213 nothing.
+
+Review: pending.
+
+## A staged situation whose bug is fixed
+
+The situation `submitters-run-brought-back` demands that no alert is shown, now that its bug is fixed.
+
+Review: pending.
 **Stricter.** Two expected failures must now hold, the simulator gains a phase after all its old ones, and `--restart` keeps the scene of a stopped server whose copies have not been made. The census's one test went with its code, and the new tests demand more of a loss. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The benchmark of catalogues has a reference of its own

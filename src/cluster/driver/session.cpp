@@ -149,12 +149,18 @@ bool Session::follow_plan(const pb::StepPlan& step_plan, const Layout& layout, c
   for (const pb::Commit& commit : step_plan.finished()) parts_.metadata.note_finished(commit);
   for (const pb::Contact& contact : step_plan.contacts()) parts_.context.meet(contact);
   if (!before || before->plan->parents != layout.plan->parents) announce_active_servers(layout);
+  std::set<ServerId> resting;
+  for (const auto& [server, parent] : layout.plan->parents) {
+    if (!std::ranges::binary_search(layout.workers, server)) resting.insert(server);
+  }
+  parts_.context.net.overlay.set_slow_servers(std::move(resting));
   if (before != &layout) watch_neighbours();
   if (before) return true;
   const pb::StepPlan::Start& start = step_plan.start();
   if (Epoch{start.version().epoch()} == epoch_) parts_.context.net.overlay.expect_bulk(own_backups(layout));
   opened_ = parts_.context.now();
   blocked_reason_ = {start.waiting(), {start.waiting_for().begin(), start.waiting_for().end()}};
+  if (!start.has_run()) blocked_run_ = start.version().run();
   return true;
 }
 
