@@ -111,7 +111,7 @@ function forgetOtherRun() {
 function goOffline(error, refusal) {
   if (error.status === 0) api.turnToLive();
   showOffline(api.isLive(refusal?.base) ? refusal : null, api.liveBase !== undefined);
-  pool.forgetStates(api.isLive(refusal?.base));
+  pool.forgetStates((api.isLive(refusal?.base) && status?.servers) || []);
   chooser.forgetStages();
 }
 

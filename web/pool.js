@@ -124,10 +124,10 @@ export class PoolPanel {
   }
 
   // Nothing is known about the servers while none of them answers for the pool.
-  // If one still says why it cannot, they stay on the list.
-  forgetStates(staysListed) {
-    const servers = this.#servers.map(({name, lab}) => ({name, lab, state: 'unknown', ranges: []}));
-    if (staysListed) return this.update({servers, waiting_for: []});
+  // Those that are given stay on the list.
+  forgetStates(listed) {
+    const servers = listed.map(({name, lab}) => ({name, lab, state: 'unknown', ranges: []}));
+    if (servers.length) return this.update({servers, waiting_for: []});
     this.#servers = [];
     this.#pool.replaceChildren();
     this.#choose(null);
