@@ -163,6 +163,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.
 - [Tracked systems](tracked-systems.md): fixed sources, cores that locate them, a control for clumps, and one velocity.
+- [The frame of an unbinding](frame-of-an-unbinding.md): why a disc is unbound in the frame of its centre, and why the heaviest result is not the truest.
 - [A series across releases](series-across-releases.md): old rows stay until the new release has their successors.
 - [Series through time](series-through-time.md): orders without a leader, and one replay for many frames.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.

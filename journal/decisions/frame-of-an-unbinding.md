@@ -18,7 +18,8 @@ So a system that does not turn keeps the frame in which its own nucleus rests. T
 **A remnant has several such frames.** Two remnants had 190 and 123 particles, where a direct unbinding that begins elsewhere settles at 182 and 118, in frames that are 5 km/s away. We guessed that our search, which ends once two frames bind the same mass within 1%, had stopped early.
 Demanding too that the nucleus rests in the frame within its standard error, or half of that, changed neither, so we took it out. Going on until the mass does not change at all gives 190 and 125.
 
-**What is left.** In 10 of 189 steps a query is still over 10 km/s off, or lists a second centre or group. Nine of these have a live halo of only 6,000 particles, each of which outweighs 10 to 50 stars and raises knots in the disc. `centres` then gives such a knot, which is the densest point.
+**What is left.** In 11 of 189 steps, a query was still over 10 km/s off or listed a second centre or group, before the last changes below. Nine of these have a live halo of only 6,000 particles, each of which outweighs 10 to 50 stars and raises knots in the disc. `centres` then gives such a knot, which is the densest point.
+In 36 steps of nine disc galaxies that a rigid host strips, `groups` was within 3% of a direct unbinding in the frame of `centres`, and so was `bound` but for one step, in which it was 10% heavier.
 
 ## The velocity of a disc
 
@@ -39,7 +40,22 @@ That alone was too generous for two discs that overlap and have no numbers. Thes
 
 The last limit was chosen on these pairs.
 
+In five steps of a barred galaxy of 120,000 particles, `centres`, `groups` and `bound` differed by 2.7 to 5.4 km/s, and now by 0.3 to 4.5. All three give that galaxy 3 to 26 km/s, as before, although its centre of mass rests. We have not checked whether its inner part really moves so.
+
 ## Knots
 
 The densest point of a thin disc is a knot of noise, which passed for a peak in 2 of 120 discs. A nucleus now gives way to the wider sphere about it, if it is no denser than that one's middle within four standard errors.
 We first asked for a contrast of two, as between other peaks. That lost a faint satellite that crosses its host's core.
+
+## The cost
+
+These are CPU seconds of both servers together, before and after, for step 0 of models on which no rule was chosen. Each is one request on a loaded machine, or the mean of three for `centres`, so a fifth is noise.
+
+| Model | `centres` | `bound` | `groups` |
+|---|---|---|---|
+| `encounter:n=4e4` | 0.07, 0.07 | 1.25, 1.42 | 0.30, 0.32 |
+| `encounter:n=4e5,2.separation=40` | 0.14, 0.14 | 1.86, 1.74 | 1.29, 1.01 |
+| `galaxy:n=2e6` | 0.19, 0.18 | 0.76, 0.72 | 0.85, 0.89 |
+| `galaxy:n=2e5,halo_mass=0` in a rigid halo | 0.11, 0.12 | 4.05, 2.02 | 1.61, 2.82 |
+
+A system that binds 99% of its particles needs no further frame. A disc pays for one more pass, in its centre's frame, and `bound` no longer measures its false satellites. `shape` of the last two discs went from 0.26 to 0.35, and from 0.13 to 0.19.

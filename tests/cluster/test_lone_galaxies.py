@@ -61,3 +61,17 @@ def test_every_query_finds_the_nucleus_of_a_sampled_system(model, start_pool):
     nucleus = step.centres(count=1).centres[0]
     assert np.linalg.norm(nucleus) < softening
     assert np.linalg.norm([groups.centres[0], step.bound().centre] - nucleus, axis=1).max() < softening / 3
+
+
+@pytest.mark.parametrize("seed", range(100, 103))
+def test_a_stripped_disc_binds_what_the_frame_of_its_peak_does(seed, start_pool):
+    """A remnant's mass changes by about 1% for each km/s of its frame."""
+    rng = np.random.default_rng(seed)
+    model = (f"galaxy:n=4000,seed={seed},mass_factor=0.03,halo_mass={rng.uniform(0.2, 0.8)},bulge_mass=0,softening=0.1,"
+             f"star_fraction=0.5,inclination={rng.uniform(0, 180)},x={rng.uniform(30, 50)},vy={rng.uniform(60, 140)}")
+    step = run_of(start_pool, "--ic", model, "--external", "logarithmic:speed=200,core=1", "--dt", 0.001,
+                  "--substeps", 400, "--accuracy", 0.01, "--steps", 1).wait(1)
+    frame = np.array(step.centres(count=1).velocities[0])
+    plain = satellites.unbind(as_snapshot(step.particles()), np.inf, frame, 0.1).mass.sum()
+    assert 0 < 0.9 * plain < step.bound().mass
+    assert step.groups().masses == pytest.approx([plain], rel=0.1)

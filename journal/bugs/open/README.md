@@ -49,3 +49,8 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)
 - [Thousands of waiting runs overload the leader (open)](thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](too-many-peers-in-a-mass-enrolment.md)
+- [A group that has merged or dissolved can come back (open)](groups-come-back.md)
+- [A satellite without a label is missed unless it is a peak of density (open)](satellites-without-a-peak.md)
+- [Systems that overlap and have no labels are divided roughly (open)](overlapping-systems-without-labels.md)
+- [A barely bound system has no exact mass (open)](remnants-have-no-exact-mass.md)
+- [The angle of a followed bar jitters (open)](followed-bars-jitter.md)
