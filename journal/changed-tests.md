@@ -810,3 +810,9 @@ The change follows a failure, and the margin is narrow, at 4.2%. The remnant has
 The case "near its end" of `test_a_satellite_keeps_its_own_particles_and_takes_no_others` failed too, with 190 against 177. Its passes give 164, 177, 176, 182 and 182, so it gets the same change, and the margin is 4.4%. Two stricter rules for the end of the finder's search changed neither result.
 
 Review: pending
+
+## A smooth galaxy could be no group at all
+
+`test_a_smooth_galaxy_is_one_group_at_rest_and_binds_what_its_rest_frame_does` accepted an empty catalogue, as a review noted. It now does so only if a direct unbinding keeps nothing either. Nothing else has changed.
+
+Review: pending

@@ -23,6 +23,8 @@ def test_a_smooth_galaxy_is_one_group_at_rest_and_binds_what_its_rest_frame_does
     for step in map(run.wait, (0, 1)):
         groups = step.groups(min_count=20)
         assert len(groups.ids) <= 1 and len(groups.absent_ids) == 0
+        if len(groups.ids) == 0:  # Only a rigid halo holds it.
+            assert len(satellites.unbind(as_snapshot(step.particles()), np.inf, np.zeros(3), SOFTENING)) < 20
         assert np.all(np.linalg.norm(groups.velocities - step.sums().mean_velocity, axis=1) < AT_REST)
 
         disc = as_snapshot(step.particles(types=[2]))
