@@ -1,5 +1,7 @@
 # A leaner force pass
 
+This walk was never released, and "version 12" below means it. It became version 13, where [bounds](bounded-force-errors.md) have replaced its fitted tolerances and its crude law.
+
 **The problem.** On real machines, 30% less CPU made steps 20% shorter, and the force pass is nine tenths of `evolve`'s step. The target was 1.5 times the speed of release 0.7 on one thread, with an aim of 2, at the same promised accuracy.
 
 **The target is missed.** One thread of `evolve` on `merger` with two million particles is 1.30 times as fast as release 0.7 with AVX-512, and 1.25 times with AVX2. Each was measured once, as the median of a few steps.

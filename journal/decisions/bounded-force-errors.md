@@ -40,6 +40,29 @@ Each part was also varied by itself, on the first 79 inputs and about nearby val
 | Weights for flat cells and buckets | About what the same work buys through the tolerance, so they went |
 | No allowance for pulls that cancel | 5% less work, and the worst 99% rises from 0.58 to 0.83 |
 
+## Wide leaves
+
+The tighter octupole made a step 2.3 times as long as in version 12 for a thin disc in a coarse halo, and 3.5 times for a dwarf. The halo's leaves were refused as multipoles, and a leaf cannot be opened, so each met thousands of small leaves as pairs.
+In a large run, such a leaf's particles now act on a lane's expansion one by one (`walk/wide_leaves-inl.h`). A particle has no octupole, so nothing is shared. The disc's work fell from 1,357 to 600 and the dwarf's from 761 to 230, with the same errors.
+
+## Is the leaner walk still the quicker one?
+
+These are CPU nanoseconds for each particle, the least of three or four passes on a busy machine, with the bounds and before the wide leaves.
+
+| Input | Particles | With packets of leaves and the lean pair law | Without |
+|---|---|---|---|
+| Merger | 2e6 | 423 | 503 |
+| Merger | 1e6 | 481 | 546 |
+| Plummer sphere | 1e6 | 451 | 572 |
+| Collapse | 1e6 | 641 | 688 |
+| Thin disc | 1e6 | 1,476 | 1,601 |
+| Seven inputs, geometric mean of the ratio | 2.1e5 to 2.5e5 | 1.00 | 1 |
+
+So it stays from 200,000 particles on, where it is even, and gains a tenth to a fifth from a million. Its fitted tolerances were most of its former gain: that walk took 0.78 of the time of release 0.8 on `merger`, and version 13 [takes 1.10](../../docs/concepts/validation.md#what-the-accuracy-costs).
+The crude law went, since nothing bounds its error of 3%, and by its own figures it saved about 1% of a step.
+
+**On a pool.** In `force_bench` on `merger` with eight million particles, 16 servers send each other a quarter more bytes of cells, in 8% more messages. With 200 servers, each has 176 peers in place of 133. Those figures are from before the wide leaves, and no pool of real machines has run version 13.
+
 ## Options that were not built
 
 - **A run that measures its own error.** A tolerance that is kept with the run changes the log, the snapshots and every replay. A probe in each bucket needs no state, but costs about a tenth by itself, opens remote cells that no server can foresee, and its 16 particles cannot see a 99th percentile. The bounds cost less than that.
@@ -48,5 +71,6 @@ Each part was also varied by itself, on the first 79 inputs and about nearby val
 
 ## Wrong guesses
 
+- We halved the share of a force or a potential that the lean law may give before a leaf sums its pairs again. No force gained by it, and runs of 200,000 particles took up to a third longer, so the limit is as it was.
 - The lattices of clumps seemed not to follow the tolerance, so we blamed the fast pair kernel, whose fit is off by 5e-4 at small distances. A fit with ten terms, good to 9e-5, changed no error by over 1% of a limit. Two changes of the tolerance had cancelled. Five inputs that were made for that fault did not show it either, so the finer kernel went.
 - The forecast of remote cells first sent 80% more bytes than version 12, and needed half as many messages again. It used one tolerance for a bucket, its lanes and its leaves. With one for each, it is 23% more bytes.

@@ -1,6 +1,7 @@
 """The errors of `evolve --forces` in a compound scene, as shares of their limits. The reference is direct_sums.c."""
 
 import ctypes
+import platform
 import subprocess
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from support.snapshots import read_hdf5, write_hdf5
 
 TARGETS, TARGETS_OF_A_PART = 4000, 300
 FLAGS = "-O3 -march=native -fopenmp-simd -fno-math-errno -fno-trapping-math -shared -fPIC".split()
+if platform.machine() == "x86_64":
+    FLAGS.append("-mprefer-vector-width=512")
 
 
 def compile_sums(folder):

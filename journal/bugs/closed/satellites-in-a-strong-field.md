@@ -1,5 +1,7 @@
 # Forces missed their accuracy in satellites in a strong field
 
+*Replaced* by [a bound of the error](../../decisions/bounded-force-errors.md). "Version 12" below is the unreleased walk that became version 13.
+
 **Found by.** A survey of 28 inputs with 1 to 48 million particles, for [a looser walk](../../decisions/the-cpu-of-a-large-pool.md). Version 12 had not been checked above two million. The fault was never released.
 
 **How it showed.** In a halo made of Hernquist satellites with 5,000 particles each, the 99th percentile of the error rose with their number: 1.5e-3 with a million particles, 4.5e-3 with 16 million and 5.5e-3 with 48 million. The limit is 5e-3, and version 11 had 2.5e-3.

@@ -75,7 +75,7 @@ class OpeningTest {
     const Floats inset = hn::MulAdd(all(kLaneInset), lane, load(&block.gap[first]) * unit);
     const Floats distance = hn::Max(hn::Sqrt(to_box2) + inset, all(core_));
     const Tolerance wide = tolerance_of(block.of_leaves), narrow = tolerance_of(block.of_lanes);
-    const Mask by_leaves = lane < leaf * all(kLeavesInALane);
+    const Mask by_leaves = hn::Max(lane, all(radius_ / kRatioOfWideLeaves)) < leaf * all(kLeavesInALane);
     const Tolerance inner{hn::IfThenElse(by_leaves, wide.value, narrow.value),
                           hn::IfThenElse(by_leaves, wide.error_factor, narrow.error_factor)};
     const Mask within = hn::Or(distance < all(unmixed_from_) + lane,

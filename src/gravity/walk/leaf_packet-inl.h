@@ -102,7 +102,7 @@ class LeafPacket {
   static constexpr float kBiasOfPotential = 0.07F;
 
   // Times the accuracy. See `are_small`.
-  static constexpr float kNotableError = 2, kLargeError = 8;
+  static constexpr float kNotableError = 4, kLargeError = 16;
 
   // A source's *tag* is its place in the queue, and these.
   static constexpr int32_t kPlaceBits = (1 << 27) - 1;

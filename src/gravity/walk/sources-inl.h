@@ -135,7 +135,7 @@ class Sources {
     return end;
   }
 
- private:
+  // Sets one place of the queue, for which there must be room.
   HWY_INLINE void put(int i, const Cell* source, const GridVector& origin) const {
     cell[i] = source;
 #if HWY_TARGET <= HWY_AVX2
@@ -145,6 +145,7 @@ class Sources {
     for (int axis = 0; axis < 3; ++axis) place[i][axis] = steps_between(origin[axis], source->centre[axis]) * kGridStep;
   }
 
+ private:
 #if HWY_TARGET <= HWY_AVX2
   static constexpr hn::FixedTag<float, 4> kQuad{};
   static constexpr hn::FixedTag<double, 4> kWideQuad{};

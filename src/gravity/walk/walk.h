@@ -134,6 +134,7 @@ struct WalkMemory {
   SourceColumns sources;
   std::array<SourceColumns, kLeavesAbreast> sources_of_leaves;
   NeighbourColumns neighbours;
+  std::deque<Cell> points;                  // See WideLeaves.
   std::deque<DeferredList> deferred_lists;  // By depth.
 };
 
