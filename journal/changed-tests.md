@@ -771,3 +771,12 @@ Each process now has a folder of its own, and 200 runs passed. No assertion has 
 - With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
 
 Review: pending.
+
+## Large runs of version 13 have other bits again
+
+[Wide leaves](decisions/bounded-force-errors.md#wide-leaves) change runs of 200,000 particles or more, and no smaller one.
+
+- `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, which no release has had.
+- The recorded work of a step falls from 381 to 359. A small pool's bytes rise from 28.9 to 30.0 a particle, since more remote leaves are opened.
+
+Review: pending.
