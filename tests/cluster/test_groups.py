@@ -37,7 +37,7 @@ def test_satellites_of_a_live_host_keep_their_ids_on_any_split(start_pool):
     assert first.hosts[0] == 0 and first.hosts[1] == 1
     for galaxy in range(2, 7):  # They are in the order of their masses.
         own, row = start.id >> 40 == galaxy, later.ids.tolist().index(galaxy)
-        bound, centre = satellites.remnant(start[own], now[own], satellites.FAMILY_SOFTENING)
+        bound, centre = satellites.remnant(start[own], now[own], satellites.FAMILY_SOFTENING, passes=20)
         assert np.linalg.norm(later.centres[row] - centre) < satellites.half_mass_radius(bound, centre) / 2
         members = steps[1].particles(group=galaxy)
         assert members.masses.sum() == pytest.approx(later.masses[row]) and len(members.ids) == later.counts[row]
@@ -133,5 +133,5 @@ def test_a_satellite_keeps_its_own_particles_and_takes_no_others(start_pool, see
                       "--steps", 1, "--servers", 2, "--stay")
     steps = [connect(pool).wait(step) for step in (0, 1)]
     bound, _ = satellites.remnant(*(as_snapshot(step.particles(galaxy=galaxy)) for step in steps),
-                                  satellites.FAMILY_SOFTENING)
+                                  satellites.FAMILY_SOFTENING, passes=20)
     assert steps[1].sums(group=galaxy).mass == pytest.approx(bound.mass.sum(), rel=0.05)
