@@ -827,6 +827,12 @@ Review: pending.
 ## A staged situation whose bug is fixed
 
 The situation `submitters-run-brought-back` demands that no alert is shown, now that its bug is fixed.
+## Large runs of version 13 have other bits again
+
+[Wide leaves](decisions/bounded-force-errors.md#wide-leaves) change runs of 200,000 particles or more, and no smaller one.
+
+- `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, which no release has had.
+- The recorded work of a step falls from 381 to 359. A small pool's bytes rise from 28.9 to 30.0 a particle, since more remote leaves are opened.
 
 Review: pending.
 **Stricter.** Two expected failures must now hold, the simulator gains a phase after all its old ones, and `--restart` keeps the scene of a stopped server whose copies have not been made. The census's one test went with its code, and the new tests demand more of a loss. This verdict is by a model that did not write the change, and it ran nothing.
