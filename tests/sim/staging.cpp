@@ -13,13 +13,15 @@
 #include "query/watch.h"
 #include "store/wire.h"
 #include "tests/sim/consensus_situations.h"
+#include "tests/sim/enrolment_situations.h"
 #include "tests/sim/guest_situations.h"
+#include "tests/sim/shortage_situations.h"
 #include "tests/sim/side_run_situations.h"
 
 namespace driftwell::sim {
 namespace {
 
-class Stage : Actors {
+class Stage : public Actors {
  public:
   explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
 
@@ -962,6 +964,30 @@ class Stage : Actors {
     host->set_hang(Queue::compute, Runtime::Hang::none);
   }
 
+  // The hang is found in an epoch that has stored no step yet, though every slice has its copies.
+  void hang_at_a_change_of_run() {
+    advance(run_, 5);
+    RunRecord& second = admin.add_branch(run_, 0);
+    admin.submit(second);
+    advance(second, 5);
+    await("pause its runs", [&] {
+      admin.focus_on(nullptr);
+      return std::ranges::count(referee.config().runs(), pb::Run::RUNNING, &pb::Run::state) == 0;
+    });
+    world.timeline.run(2s);
+    const auto host =
+        std::ranges::find_if(world.hosts, [&](const Host& each) { return !is_voter(referee.config(), each.id); });
+    require(host != world.hosts.end(), "every server is a voter");
+    host->set_hang(Queue::compute, Runtime::Hang::blocked);
+    const uint64_t end = run_.end();
+    await("resume the first run", [&] {
+      admin.focus_on(&run_);
+      return find_run(referee.config(), run_.id())->state() == pb::Run::RUNNING;
+    });
+    require(world.timeline.run(4s, [&] { return run_.end() > end; }), "a hang holds up a change of run");
+    host->set_hang(Queue::compute, Runtime::Hang::none);
+  }
+
   void spin_in_a_first_step() {
     await("commit a step", [&] { return run_.end() > 0; });
     const std::shared_ptr<const Plan> plan = leader().view()->plan;
@@ -987,7 +1013,7 @@ class Stage : Actors {
     require(world.timeline.run(150s, [&] { return side.end() > 0; }), "a side run does not begin");
     HostSet holders = Autopsy(world).holders_of_a_slice(side.id(), {side.end() - 1});
     holders.erase(leader().id);
-    if (holders.empty()) return;
+    require(!holders.empty(), "only the leader holds a slice of the side run's first step");
     Host& host = *std::ranges::find(world.hosts, *holders.begin(), &Host::id);
     for (size_t i = 0; i < kSideQueues; ++i) host.set_hang(side_queue(i), Runtime::Hang::spinning);
     require(world.timeline.run(30s, [&] { return side.end() > 5; }), "a spin holds up the first steps");
@@ -1738,7 +1764,7 @@ class Stage : Actors {
 };
 
 struct Situation {
-  void (Stage::*play)();
+  std::function<void(Stage&)> play;
   void (*prepare)(Scenario&) = [](Scenario&) {};
   bool serves_requests = true;
 };
@@ -1895,6 +1921,12 @@ void found_one_by_one(Scenario& scenario) {
   scenario.submit_after = 12s;
 }
 
+template <size_t kMembers, uint64_t kDiskBytesPerParticle>
+void set_up_small_disks(Scenario& scenario) {
+  set_up_labs(scenario, kMembers, 0);
+  prepare_small_disks(scenario, kDiskBytesPerParticle);
+}
+
 const std::map<std::string, Situation>& situations() {
   static const std::map<std::string, Situation> kSituations{
       {"old-disks-in-two-labs",
@@ -1926,6 +1958,7 @@ const std::map<std::string, Situation>& situations() {
           for (size_t i = 4; i < scenario.servers.size(); ++i)
             scenario.servers[i].set_lab(fmt::format("lab{}", i < 6 ? i - 3 : 0));
         }}},
+      {"mass-enrolment", {enrol_during_a_run, prepare_mass_enrolment, false}},
       {"wave-of-joins",
        {&Stage::crash_during_a_wave_of_joins, [](Scenario& scenario) { set_up_labs(scenario, 3, 3); }}},
       {"split-during-a-change",
@@ -1983,6 +2016,14 @@ const std::map<std::string, Situation>& situations() {
       {"spin-in-a-first-step", {&Stage::spin_in_a_first_step, keep_true_time}},
       {"spin-in-a-side-runs-first-step", {&Stage::spin_in_a_side_runs_first_step, keep_true_time}},
       {"spin-as-an-epoch-opens", {&Stage::spin_as_an_epoch_opens, keep_true_time}},
+      {"hang-at-a-change-of-run",
+       {&Stage::hang_at_a_change_of_run,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 4, 0);
+          keep_true_time(scenario);
+          scenario.timing = {};
+          scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));
+        }}},
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},
@@ -2032,6 +2073,36 @@ const std::map<std::string, Situation>& situations() {
           scenario.servers.resize(scenario.members);
           scenario.job.run.set_keep_every(1);
         }}},
+      {"overfilled-after-losses", {lose_all_but_three, set_up_small_disks<6, 133>}},
+      {"reader-after-three-losses", {read_after_losing_all_but_three, set_up_small_disks<6, 133>}},
+      {"reader-after-two-losses", {read_after_losing_all_but_three, set_up_small_disks<5, 168>}},
+      {"late-reader", {read_shown_steps_late, set_up_small_disks<4, 333>}},
+      {"waypoints-give-way",
+       {fill_disks_under_waypoints,
+        [](Scenario& scenario) {
+          set_up_small_disks<4, 333>(scenario);
+          scenario.steady_clocks = true;
+        }}},
+      {"enlarged-while-resting",
+       {enlarge_a_resting_disk,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 4, 0);
+          prepare_a_tiny_second_lab(scenario);
+        }}},
+      {"replay-beside-a-large-run",
+       {replay_beside_a_large_run,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 3, 0);
+          prepare_tight_memory(scenario);
+        }}},
+      {"minutes-of-kept-steps-lost",
+       {lose_minutes_of_kept_steps,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 7, 0);
+          prepare_many_kept_steps(scenario);
+        }}},
+      {"submitters-run-brought-back",
+       {bring_back_a_submitters_run, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
@@ -2080,6 +2151,9 @@ void prepare_situation(const std::string& name, Scenario& scenario) {
 
 bool serves_requests_in(const std::string& name) { return situations().at(name).serves_requests; }
 
-void stage_situation(const std::string& name, const Actors& actors) { (Stage(actors).*situations().at(name).play)(); }
+void stage_situation(const std::string& name, const Actors& actors) {
+  Stage stage(actors);
+  situations().at(name).play(stage);
+}
 
 }  // namespace driftwell::sim
