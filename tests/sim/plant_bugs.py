@@ -163,8 +163,11 @@ BUGS = {
     ],
     "waypoints-promised": [("cluster/catalog/view.cpp", "if (is_waypoint(hold)) continue;", "")],
     "resting-disk-keeps-its-size": [("cluster/driver/joins.cpp", "if (is_left_out && ", "if (false && is_left_out && ")],
-    "uncommitted-steps-fill-the-disks": [
+    "dead-records-fill-the-disks": [
         ("cluster/commit_follower.cpp", "if (run.id() != 0 && run.id() == session()", "if (false && run.id() == session()"),
+        ("cluster/repair/repair_goals.cpp", "entry.needs_only_one_version = ", "entry.needs_only_one_version = false && "),
+        ("store/compaction_schedule.cpp", "if (room_on(space) == DiskRoom::full)", "if (false)"),
+        ("store/compaction_schedule.cpp", "(room == DiskRoom::full ? 0 : kMaxTightChanges)", "kMaxTightChanges"),
     ],
     "alerts-never-end": [
         ("cluster/consensus/log_replicator.cpp", "  auto& alerts = *amend()",
@@ -294,7 +297,7 @@ FLAGS = {
     "hang-awaited-until-a-step-is-stored": "--staged hang-at-a-change-of-run",
     "waypoints-promised": "--staged waypoints-give-way",
     "resting-disk-keeps-its-size": "--staged enlarged-while-resting",
-    "uncommitted-steps-fill-the-disks": "--staged overfilled-after-losses",
+    "dead-records-fill-the-disks": "--staged overfilled-after-losses",
     "thinning-goes-on-with-room": "--staged room-again",
     "deleted-parent-forgotten": "--staged deleted-ancestors",
     "grandparent-forgotten": "--staged deleted-ancestors",

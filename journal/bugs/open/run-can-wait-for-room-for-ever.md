@@ -43,4 +43,4 @@ So such a pool may still wait until that member is back or removed. A side run's
 **A review** by a model that did not write the fix looked for a way in which it could delete a step that is later shown.
 A store deletes nothing from its server's promise until the next commit, so the shortened holds cannot reach steps that the next epoch adopts or computes. And nobody joins an epoch that takes no steps, so its plan has only servers whose histories the leader has seen.
 
-**The tests.** `driftwell_sim --staged overfilled-after-losses` catches the planted bug `uncommitted-steps-fill-the-disks`, and `tests/cluster/test_overfilled_pool.py` has the real pools. No test shows what is left.
+**The tests.** `driftwell_sim --staged overfilled-after-losses` catches the planted bug `dead-records-fill-the-disks` in one seed of four. That bug undoes all of the fix but the smaller files. Undoing only its first part stalled none of three seeds, so no test shows that part to be needed by itself. `tests/cluster/test_overfilled_pool.py` has the real pools. No test shows what is left.
