@@ -25,6 +25,8 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [A server whose clock has not counted a pause answers from an old view](pause-that-a-clock-hides.md)
 - [Rows that release 0.6 wrote can be swapped unnoticed](rows-of-0-6-name-no-series.md)
 - [Series with long lists of IDs are refused within a token's limits](series-with-long-lists.md)
+- [A snapshot that is copied straight from a server's folder has the mark of its day (open)](copied-file-keeps-its-mark.md)
+- [Two virtual machines on one host count as two, and a checkpoint can lack its third copy (open)](machines-that-share-a-host.md)
 - [A late release that names no pin ends a newer one](late-release-without-a-number.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](member-speaks-as-another.md)
