@@ -301,6 +301,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [The snapshots of many runs made `leave --dir` fail, and held up the live run's](closed/many-runs-held-up-a-handover.md)
+- [Changes of the leader could put off the repair of a dead server's snapshots for ever](closed/new-leaders-put-off-copies-of-snapshots.md)
 - [The status called a repair finished while snapshots had one copy](closed/status-hid-files-with-one-copy.md)
 - [Snapshots of replaced and deleted runs were lost with no alert](closed/snapshots-were-lost-in-silence.md)
 - [After snapshots were taken away, removing a dead server could need `--force`, and new disks brought them back](closed/taken-snapshots-came-back.md)

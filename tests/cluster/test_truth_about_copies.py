@@ -222,3 +222,17 @@ def test_a_mark_that_an_old_release_wrote_ends_with_the_doubt(tmp_path, monkeypa
                 return answer.status == 200 and "Driftwell-Doubt" not in answer.headers and answer.body
             (tmp_path / "got.hdf5").write_bytes(wait_until(download, "a sound step's file"))
             assert not is_marked(tmp_path / "got.hdf5")
+
+
+def test_the_snapshots_of_hundreds_of_runs_are_handed_over_within_the_time_of_a_departure(tmp_path):
+    def copies(names):
+        return collections.Counter(path.parent.name for name in names
+                                   for path in tmp_path.glob(f"{name}/snapshots/*/snapshot_*.hdf5"))
+
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=2", "--dt", 0.0002, "--steps", 0, "--vary", "seed=1..400",
+                     "--snapshot-every", 1)
+        wait_until(lambda: copies("abc").total() == 800, "two copies of each", 600)
+        leaver = max("abc", key=lambda name: len(copies(name)))
+        driftwell("leave", "--dir", tmp_path / leaver)
+        assert copies(set("abc") - {leaver}).total() == 800

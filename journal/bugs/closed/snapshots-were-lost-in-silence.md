@@ -14,6 +14,8 @@
 **The fix.** [One catalogue and one rule](../../decisions/a-catalogue-of-snapshots.md) cover runs in every state. Each snapshot that cannot be read has an alert, also while absent servers may have it.
 One that has been found lost is written again until it is whole, and one whose holders stay away for an hour is written again too. A removal counts on that only while nothing is known to stand in the way.
 
+A receipt without its file is removed once that file has two copies again, since it would make a later loss pass for a taking away.
+
 **What no fix can do.** If both copies of a deleted run's file are destroyed before a repair, the file is gone, since the run's steps are deleted too. The pool can only say so.
 
 **The tests.** `src/query/answers/snapshot_verdict_test.cpp` tries each fate in five states of a run. `test_a_loss_that_cannot_be_mended_is_reported_until_the_operator_accepts_it` and `test_a_snapshot_whose_holders_are_absent_is_reported_until_one_returns` use real servers.

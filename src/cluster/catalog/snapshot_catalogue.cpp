@@ -5,6 +5,7 @@
 //     FATE RUN FIRST STRIDE COUNT GONE_FILE...     for evenly spaced steps whose snapshots cannot be read
 //     -
 //     FATE RUN FIRST STRIDE COUNT GONE_FILE...     for all others
+//     silent SERVER SINCE
 //     mark SERVER MARK
 //
 // So a run's snapshots usually take one line.
@@ -47,6 +48,7 @@ std::vector<Line> read_lines(const std::string& text, SnapshotCatalogue& catalog
     uint64_t id = 0;
     if (!(words >> id)) continue;
     if (kind == "obstacle") std::getline(words >> std::ws, catalogue.obstacles[id]);
+    if (kind == "silent") words >> catalogue.silent_since_ms[id];
     if (kind == "mark") words >> catalogue.marks[id];
     const auto* name = std::ranges::find(kFateNames, kind);
     Line line{id, {static_cast<SnapshotFate>(name - kFateNames.begin())}};
@@ -128,6 +130,7 @@ std::string SnapshotCatalogue::note() const {
       is_unreadable(line.record.fate) ? summary += "\n" + text : rest += text + "\n";
     }
   }
+  for (const auto& [server, since] : silent_since_ms) rest += fmt::format("silent {} {}\n", server, since);
   for (const auto& [server, mark] : marks) rest += fmt::format("mark {} {}\n", server, mark);
   return summary.append(kEndOfSummary).append(rest);
 }

@@ -67,7 +67,8 @@ struct SnapshotCatalogue {
   SnapshotCount count;
   // It is false from an upgrade until all members have been listed, since older versions kept no catalogue.
   bool is_complete = true;
-  std::map<ServerId, uint64_t> marks;  // See query/answers/absent_copies.h.
+  std::map<ServerId, uint64_t> silent_since_ms;  // Of the servers that have not answered, by the pool's clock.
+  std::map<ServerId, uint64_t> marks;            // See query/answers/absent_copies.h.
 
   static SnapshotCatalogue noted_in(const pb::ClusterConfig& config);
   std::string note() const;

@@ -15,8 +15,11 @@ pb::ClusterConfig config_with(const std::string& note) {
 
 TEST(SnapshotCatalogue, AnyRecordsAreReadBackAndSummedUp) {
   std::mt19937_64 random(1);
-  SnapshotCatalogue catalogue{
-      .obstacles = {{2, "no room"}}, .count = {9, 8, 7}, .is_complete = false, .marks = {{3, 4}}};
+  SnapshotCatalogue catalogue{.obstacles = {{2, "no room"}},
+                              .count = {9, 8, 7},
+                              .is_complete = false,
+                              .silent_since_ms = {{5, 6}},
+                              .marks = {{3, 4}}};
   for (int i = 0; i < 3000; ++i) {
     SnapshotRecord& record = catalogue.runs[1 + random() % 3][{random() % 2000}];
     record = {static_cast<SnapshotFate>(random() % 7)};

@@ -19,6 +19,8 @@ struct Caps {
   size_t alerts_about_waiting_runs = 16;
   uint64_t snapshots_pinned_ahead = 16;
   size_t deletions_of_series = 2048;  // Beyond so many, the older half is summed up in a pb::SeriesDeletions.
+  // An absence that is shorter than this, as for a restart, has no snapshot copied or written again.
+  uint64_t seconds_of_a_long_absence = 3600;
 };
 
 // Those of this process. They may be changed only before any server exists.

@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr auto kCheckingTime = 500ms;         // A listing reads new and changed files for this long.
 constexpr Duration kTimeToLearnOfALoss = 1s;  // From the catalogue, which the leader has committed before it asks.
+constexpr int kFilesFetchedAtOnce = 8;        // Each has one piece in memory.
 constexpr Duration kRestBetweenScrubs = 30s;
 constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
 constexpr uint64_t kDiskShare = 4;   // A file may take one part in so many of the free disk; the run needs the rest.
@@ -129,7 +130,7 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
         } else if (!task.piece_of().empty()) {
           files.set_piece(give_piece(task));
         } else if (!task.inherit().empty()) {
-          for (const ListedFile& file : task.inherit()) inherit(task.run(), file);
+          inherit_all(task);
         } else {
           write_file(task);
         }
@@ -145,34 +146,47 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
 
 pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {
   const auto deadline = std::chrono::steady_clock::now() + kCheckingTime;
-  const PoolView view = pool_.watch.view()->for_run(task.version().run());
-  const bool is_deleted = view.run().id() == 0;
+  const ViewPtr newest = pool_.watch.view();
   pb::SnapshotFiles files;
-  for (const pb::Run* run : is_deleted ? std::vector<const pb::Run*>{nullptr} : lineage_of(*view.config, view.run())) {
-    const fs::path folder = folder_of(is_deleted ? view.selected : run->id());
-    std::error_code missing;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
-      const std::string described = name_on_receipt(entry.path().filename());
-      const std::string name = described.empty() ? entry.path().filename().string() : described;
-      if (!is_snapshot_name(name) || (!is_deleted && &writer_of(view, step_of_snapshot(name)) != run)) continue;
-      if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
-      if (!described.empty()) {
-        const std::optional<pb::SnapshotReceipt> left = receipt_left_by(folder / name);
-        if (!left) continue;
-        ListedFile& receipt = *files.add_files();
-        receipt.set_name(entry.path().filename());
-        receipt.set_server(view.self);
-        receipt.mutable_receipt()->set_layout(left->layout());
-        continue;
-      }
-      std::optional<ListedFile> file = checker_.glance_at(entry.path(), run, step_of_snapshot(name), deadline);
-      if (!file || (is_deleted && is_of_another_pool(*file, *view.config))) continue;
-      file->set_server(view.self);
-      file->set_has_layout_route(true);
-      *files.add_files() = std::move(*file);
-    }
-  }
+  for (const RunId run : std::set<RunId>(task.listed_runs().begin(), task.listed_runs().end()))
+    list_folder(newest->for_run(run), find_run(*newest->config, run), std::nullopt, deadline, files);
+  if (!task.listed_runs().empty()) return files;
+
+  const PoolView view = newest->for_run(task.version().run());
+  const auto only_step = task.lists_one_step() ? std::optional(Step{task.version().step()}) : std::nullopt;
+  for (const pb::Run* run :
+       view.run().id() == 0 ? std::vector<const pb::Run*>{nullptr} : lineage_of(*view.config, view.run()))
+    list_folder(view, run, only_step, deadline, files);
   return files;
+}
+
+// Adds the files that `writer` has written for the selected run. It is null if that run has been deleted.
+void SnapshotFolder::list_folder(const PoolView& view, const pb::Run* writer, std::optional<Step> only_step,
+                                 SnapshotChecker::Time deadline, pb::SnapshotFiles& files) {
+  const RunId run = writer != nullptr ? writer->id() : view.selected;
+  const fs::path folder = folder_of(run);
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
+    const std::string described = name_on_receipt(entry.path().filename());
+    const std::string name = described.empty() ? entry.path().filename().string() : described;
+    if (!is_snapshot_name(name)) continue;
+    const Step step = step_of_snapshot(name);
+    if (step != only_step.value_or(step) || (writer != nullptr && &writer_of(view, step) != writer)) continue;
+    std::optional<ListedFile> file;
+    if (described.empty()) {
+      file = checker_.glance_at(entry.path(), writer, step, deadline);
+      if (!file || (writer == nullptr && is_of_another_pool(*file, *view.config))) continue;
+      file->set_has_layout_route(true);
+    } else {
+      const std::optional<pb::SnapshotReceipt> left = receipt_left_by(folder / name);
+      if (!left) continue;
+      file.emplace().set_name(entry.path().filename());
+      file->mutable_receipt()->set_layout(left->layout());
+    }
+    file->set_server(view.self);
+    file->set_run(run);
+    *files.add_files() = std::move(*file);
+  }
 }
 
 // Any member may ask for this, so this server sees for itself that the snapshot is whole without those files. A listing
@@ -197,12 +211,10 @@ void SnapshotFolder::remove_replaced_files(RunId run, Step step) {
     if (!is_final) remove_with_receipt(path);
     if (is_final && !now->is_damaged()) set_aside_with_receipt(path, now->receipt().layout());
   }
-  // If this writing were lost, such a receipt would say that it had been taken away.
   for (const ListedFile& left : listing.left_receipts[step]) {
     const fs::path path = folder_of(run) / left.name();
-    const std::optional<pb::SnapshotReceipt> receipt =
-        left.server() == view.self ? receipt_left_by(path) : std::nullopt;
-    if (receipt && receipt->layout() != layout) remove_with_receipt(path);
+    if (left.server() == view.self && is_stale_receipt(left, listing.files[step], whole) && receipt_left_by(path))
+      remove_with_receipt(path);
   }
 }
 
@@ -337,6 +349,39 @@ DiskQuota::Reservation SnapshotFolder::reserve_room(const fs::path& folder, uint
   return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
 }
 
+// A small file takes a round trip and a few syncs, so several are fetched at a time. Stops at the first failure.
+void SnapshotFolder::inherit_all(const pb::SnapshotTask& task) {
+  struct Work {
+    const pb::SnapshotTask task;
+    Latch has_ended;
+    std::mutex mutex;
+    int next = 0;
+    int fetchers = std::min(kFilesFetchedAtOnce, task.inherit_size());
+    std::exception_ptr failure;
+  };
+  const std::shared_ptr<Work> work(new Work{task, Latch(pool_.watch.threads())});
+  const auto fetch = [this, work] {
+    std::unique_lock lock(work->mutex);
+    while (!work->failure && work->next < work->task.inherit_size()) {
+      const ListedFile& file = work->task.inherit(work->next++);
+      lock.unlock();
+      try {
+        run_serially([&] { inherit(file.run(), file); });
+        lock.lock();
+      } catch (const std::exception&) {
+        lock.lock();
+        work->failure = std::current_exception();
+      }
+    }
+    if (--work->fetchers == 0) work->has_ended.open();
+  };
+  std::vector<Threads::Handle> helpers(work->fetchers - 1);
+  for (Threads::Handle& helper : helpers) helper = pool_.watch.threads().start(fetch);
+  fetch();
+  while (!work->has_ended.wait_for(kLongestStoring)) continue;
+  if (work->failure) std::rethrow_exception(work->failure);
+}
+
 // Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no file in use.
 void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
   const auto is_heir = [&](const PoolView& view) {
@@ -348,27 +393,30 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
   }
   const fs::path path = folder_of(run) / file.name();
   const pb::Run* writer = find_run(*view.config, run);
-  const auto is_here = [&] {
+  // A sound file of that name, if there is one. It may be another.
+  const auto find_own = [&]() -> std::optional<ListedFile> {
     const Step step = step_of_snapshot(file.name());
     std::optional<ListedFile> own = checker_.glance_at(path, writer, step, {});
     const bool lacks_its_receipt = own && !own->has_receipt() && file.has_receipt();
     if (lacks_its_receipt) own = checker_.check(path, OpenFile(path), writer, step);
-    if (!own || own->is_damaged()) return false;
-    if (lacks_its_receipt) {
-      restore_receipt(path, *own, file.receipt());
-    } else if (!can_stand_in(*own, file)) {
-      if (is_left_over(view, *own, file)) return false;
-      throw DataError("it has another {}", file.name());
-    }
-    return true;
+    if (!own || own->is_damaged()) return std::nullopt;
+    if (!lacks_its_receipt) return own;
+    restore_receipt(path, *own, file.receipt());
+    return file;
   };
-  if (const std::lock_guard lock(publishing_mutex_); is_here()) return;
+  std::unique_lock lock(publishing_mutex_);
+  const std::optional<ListedFile> before = find_own();
+  lock.unlock();
+  if (before && can_stand_in(*before, file)) return;
+  if (before && !is_left_over(view, *before, file)) throw DataError("it has another {}", file.name());
   const DiskQuota::Reservation reservation = reserve_room(make_folder_of(run), file.bytes());
   Draft draft(path);
   write_from_pieces(draft.path(), [&](const BodySink& sink) { fetch_snapshot_file(pool_.engine, run, file, sink); });
   draft.sync();
-  const std::lock_guard lock(publishing_mutex_);
-  if (is_here()) return;
+  lock.lock();
+  const std::optional<ListedFile> now = find_own();
+  if (now && can_stand_in(*now, file)) return;
+  if (now && !(before && can_stand_in(*now, *before))) throw DataError("it has another {}", file.name());
   file.has_receipt() ? write_receipt(path, file.receipt()) : remove_with_receipt(path);
   draft.publish();
   draft.sync_folder();

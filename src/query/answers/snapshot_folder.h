@@ -41,6 +41,8 @@ class SnapshotFolder {
   void scrub_file(RunId run, const std::filesystem::path& path);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
+  void list_folder(const PoolView& view, const pb::Run* writer, std::optional<Step> only_step,
+                   SnapshotChecker::Time deadline, pb::SnapshotFiles& files);
   std::filesystem::path make_folder_of(RunId run) const;
   void remove_replaced_files(RunId run, Step step);
   bool is_left_over(const PoolView& view, const ListedFile& own, const ListedFile& offered);
@@ -50,6 +52,7 @@ class SnapshotFolder {
   void write_file(const pb::SnapshotTask& task);
   std::optional<DiskQuota::Reservation> reserve_scratch(uint64_t bytes);
   DiskQuota::Reservation reserve_room(const std::filesystem::path& folder, uint64_t bytes);
+  void inherit_all(const pb::SnapshotTask& task);
   void inherit(RunId run, const ListedFile& file);
   Bytes give_piece(const pb::SnapshotTask& task);
 

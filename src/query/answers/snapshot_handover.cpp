@@ -291,7 +291,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     const std::set<ServerId> sources = is_silent ? members_of(*view) : std::set{leaver.id};
     for (const auto& [step, files] : listing.files) {
       for (WantedCopy& copy : wanted_copies(files, sources, staying, places_wanted(leaver, staying))) {
-        progress.to_copy[of_run.selected].push_back(std::move(copy));
+        progress.to_copy.push_back(std::move(copy));
       }
     }
     for (const auto& [step, verdict] : verdicts) {
@@ -327,8 +327,7 @@ void SnapshotHandover::copy_batch(Progress& progress) {
   const ViewPtr view = pool_.watch.view();
   const Places staying = places_of_stayers(*view);
   HeirChoice choice(*view);
-  const RunId run = progress.to_copy.begin()->first;
-  std::vector<WantedCopy>& copies = progress.to_copy.begin()->second;
+  std::vector<WantedCopy>& copies = progress.to_copy;
   std::map<ServerId, pb::SnapshotTask> batches;
   for (; !copies.empty(); copies.pop_back()) {
     const ServerId heir = choice.for_departure(copies.back(), staying, progress.failures);
@@ -338,26 +337,26 @@ void SnapshotHandover::copy_batch(Progress& progress) {
     if (is_full(batches[heir])) break;
     *batches[heir].add_inherit() = std::move(copies.back().source);
   }
-  if (copies.empty()) progress.to_copy.erase(run);
-  for (const auto& [heir, fault] : order_copies(run, batches)) {
+  for (const auto& [heir, fault] : order_copies(batches)) {
     if (fault == Fault::of_the_heir) ++progress.failures[heir];
     progress.to_copy.clear();  // Some may have been copied, or have turned out to be damaged.
     progress.next_try = pool_.watch.now() + kAfterFailure;
   }
 }
 
-bool SnapshotHandover::add_copies(RunId run, SnapshotListing& listing, std::span<const ListedFile> files) {
-  if (files.empty()) return false;
+SnapshotHandover::Copying SnapshotHandover::add_copies(const std::map<RunId, SnapshotListing>& listings,
+                                                       std::span<const ListedFile> files) {
+  if (files.empty()) return {};
   std::erase_if(resting_until_, [&](const auto& entry) { return pool_.watch.now() > entry.second; });
   const ViewPtr view = pool_.watch.view();
   HeirChoice choice(*view);
   std::map<ServerId, ServerId> heir_of, nearby_heir_of;
-  std::map<Step, std::set<std::string>> on_one_machine;
+  std::map<std::pair<RunId, Step>, std::set<std::string>> on_one_machine;
   const auto is_on_one_machine = [&](const ListedFile& file) {
-    const auto [names, is_new] = on_one_machine.try_emplace(step_of_snapshot(file.name()));
+    const auto [names, is_new] = on_one_machine.try_emplace({file.run(), step_of_snapshot(file.name())});
     if (is_new) {
-      for (const ListedFile& each :
-           files_in_one_place(listing.files.at(names->first), machines_of_members(*view->config)))
+      for (const ListedFile& each : files_in_one_place(listings.at(file.run()).files.at(names->first.second),
+                                                       machines_of_members(*view->config)))
         names->second.insert(each.name());
     }
     return names->second.contains(file.name());
@@ -380,23 +379,18 @@ bool SnapshotHandover::add_copies(RunId run, SnapshotListing& listing, std::span
       *batches[heir].add_inherit() = file;
     }
   }
-  if (batches.empty()) return false;
+  if (batches.empty()) return {};
   const Instant began = pool_.watch.now();
-  const std::map<ServerId, Fault> failed = order_copies(run, batches);
+  const std::map<ServerId, Fault> failed = order_copies(batches);
   const Instant now = pool_.watch.now();
   for (const auto& [heir, fault] : failed) {
     if (fault == Fault::of_the_heir) resting_until_[heir] = now + kRestOfAFailedHeir + kRestOverWaiting * (now - began);
-    batches.erase(heir);
   }
-  for (const auto& [heir, batch] : batches) {
-    for (const ListedFile& file : batch.inherit())
-      listing.files[step_of_snapshot(file.name())].emplace_back(file).set_server(heir);
-  }
-  return has_more || !failed.empty();
+  return {failed.size() < batches.size(), has_more || !failed.empty()};
 }
 
 std::map<ServerId, SnapshotHandover::Fault> SnapshotHandover::order_copies(
-    RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {
+    const std::map<ServerId, pb::SnapshotTask>& batches) {
   const Heirs before = heirs_in(*pool_.watch.view()->config);
   Heirs heirs = before;
   net::TreeTargets targets;
@@ -407,21 +401,25 @@ std::map<ServerId, SnapshotHandover::Fault> SnapshotHandover::order_copies(
     for (const ListedFile& file : batch.inherit()) heirs.emplace(file.server(), heir);
   }
   note_heirs(heirs);
-  pb::SnapshotTask common;
-  common.set_run(run);
-  net::TreeResult result =
-      pool_.engine.ask(pb::METHOD_SNAPSHOT, common.SerializeAsString(), targets, time_to_store(most_bytes));
+  net::TreeResult result = pool_.engine.ask(pb::METHOD_SNAPSHOT, {}, targets, time_to_store(most_bytes));
   result.failed.insert(result.failed.end(), result.unasked.begin(), result.unasked.end());
   if (result.failed.empty()) return {};
 
-  const SnapshotListing listing = ask_for_files(pool_.engine, pool_.watch.view()->for_run(run), Audience::everyone,
-                                                std::nullopt, ListingPurpose::look);
+  std::set<RunId> runs;
+  for (const ServerId heir : result.failed) {
+    for (const ListedFile& file : batches.at(heir).inherit()) runs.insert(file.run());
+  }
+  std::set<ServerId> silent;
+  const std::map<RunId, SnapshotListing> listings =
+      ask_for_files_of_runs(pool_.engine, *pool_.watch.view(), runs, silent);
   std::map<ServerId, Fault> faults;
   for (const ServerId heir : result.failed) {
     const auto& files = batches.at(heir).inherit();
-    const auto is_on_offer = [&](const ListedFile& file) { return has_sound_copy(listing, file.server(), file); };
-    const auto has_taken = [&](const ListedFile& file) { return has_sound_copy(listing, heir, file); };
-    const bool is_silent = listing.silent.contains(heir);
+    const auto is_on_offer = [&](const ListedFile& file) {
+      return has_sound_copy(listings.at(file.run()), file.server(), file);
+    };
+    const auto has_taken = [&](const ListedFile& file) { return has_sound_copy(listings.at(file.run()), heir, file); };
+    const bool is_silent = silent.contains(heir);
     faults[heir] = is_silent || std::ranges::all_of(files, is_on_offer) ? Fault::of_the_heir : Fault::of_a_source;
     // A new heir that has taken nothing is none, or the note would grow with each try in a full pool.
     if (is_silent || std::ranges::any_of(files, has_taken)) continue;

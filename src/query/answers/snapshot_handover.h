@@ -52,18 +52,21 @@ class SnapshotHandover {
   Handover verdict(const Leaver& leaver);
   // Has one batch of files copied for each departing server. It blocks, and only one thread may call it.
   void advance();
-  // Has a second copy made of these files of that run, as far as one batch for each heir goes. Returns whether it is
-  // worth calling again with the rest. If no other lab takes a file, another machine of its own lab does. The new
-  // copies are added to the listing. For the same thread.
-  bool add_copies(RunId run, SnapshotListing& listing, std::span<const ListedFile> files);
+  struct Copying {
+    bool has_copied = false;
+    bool has_more = false;  // It is worth calling again with the rest.
+  };
+  // Has a second copy made of these files, as far as one batch for each heir goes. If no other lab takes a file,
+  // another machine of its own lab does. `listings` has their runs. For the same thread.
+  Copying add_copies(const std::map<RunId, SnapshotListing>& listings, std::span<const ListedFile> files);
   // Whether the other labs have refused any file since the last call. For the same thread.
   bool take_refusals() { return std::exchange(has_refused_files_, false); }
 
  private:
   struct Progress {
     Leaver leaver;
-    std::map<RunId, std::vector<WantedCopy>> to_copy;  // No list is empty.
-    std::map<ServerId, int> failures;                  // Of each heir that was tried.
+    std::vector<WantedCopy> to_copy;
+    std::map<ServerId, int> failures;  // Of each heir that was tried.
     int silences = 0;
     Instant next_try{};
     Handover verdict;  // Guarded by the mutex. Only `advance` uses the rest.
@@ -74,7 +77,7 @@ class SnapshotHandover {
   void take_inventory(Progress& progress);
   void copy_batch(Progress& progress);
   // Returns the heirs that have failed, and whose fault that was.
-  std::map<ServerId, Fault> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
+  std::map<ServerId, Fault> order_copies(const std::map<ServerId, pb::SnapshotTask>& batches);
   void note_heirs(const Heirs& heirs);
   void finish(Progress& progress, Handover verdict);
 

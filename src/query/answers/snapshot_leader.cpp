@@ -78,12 +78,6 @@ bool is_own_duty(const PoolView& view) {
          (std::ranges::any_of(view.config->runs(), has_one_due) || run_with_false_note(view) != nullptr);
 }
 
-size_t count_files(const SnapshotListing& listing) {
-  size_t count = 0;
-  for (const auto& [step, files] : listing.files) count += files.size();
-  return count;
-}
-
 bool leads(const PoolView& view) { return view.leader != 0 && view.leader == view.self; }
 
 std::set<ServerId> possible_writers(const PoolView& view) {
@@ -183,7 +177,7 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     const SnapshotVerdict first = judge_new_snapshot(now, written, due);
     // An interrupted writing may have left files, and `run` may end as soon as this one is confirmed.
     if (first.has_leftovers) written = ask_for_files(pool_.engine, now, Audience::working, due, ListingPurpose::tidy);
-    if (handover_.add_copies(run.id(), written, first.files_to_copy)) written = copy_step(run.id(), due);
+    if (!first.files_to_copy.empty()) written = copy_step(run.id(), due, std::move(written));
     if (judge_new_snapshot(now, written, due).fate == SnapshotFate::whole) {
       // From when it is confirmed, its run may be deleted, and then only the catalogue would miss it.
       survey_.add_whole(now, due, written);
@@ -218,12 +212,14 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
 }
 
 // A snapshot is pending until this has been tried. What fails here is left to the next look. Returns the last listing.
-SnapshotListing SnapshotLeader::copy_step(RunId run, Step step) {
-  SnapshotListing listing;
+SnapshotListing SnapshotLeader::copy_step(RunId run, Step step, SnapshotListing listing) {
   for (int round = 0; round < kRounds; ++round) {
     const PoolView view = pool_.watch.view()->for_run(run);
+    std::vector<ListedFile> files = judge_new_snapshot(view, listing, step).files_to_copy;
+    std::erase_if(files, [&](const ListedFile& file) { return file.run() != run; });  // A member may have made it up.
+    const SnapshotHandover::Copying done = handover_.add_copies({{run, listing}}, files);
+    if (!done.has_copied && !done.has_more) return listing;
     listing = ask_for_files(pool_.engine, view, Audience::working, step);
-    if (!handover_.add_copies(run, listing, judge_new_snapshot(view, listing, step).files_to_copy)) return listing;
   }
   next_look_ = {};
   return listing;
@@ -239,25 +235,29 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   const Instant began = pool_.watch.now();
   next_look_ = began + kLookEvery;
   std::erase_if(writing_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
-  std::vector<std::tuple<RunId, SnapshotListing, std::vector<ListedFile>>> short_of_copies;
+  std::map<RunId, SnapshotListing> listings;
+  std::map<RunId, std::vector<ListedFile>> short_of_copies;
   const auto visit = [&](const PoolView& of_run, const SnapshotListing& listing, SnapshotSurvey::Verdicts& verdicts) {
     std::vector<ListedFile> files;
     for (auto& [step, verdict] : verdicts) std::ranges::move(verdict.files_to_copy, std::back_inserter(files));
     last_seen_[of_run.selected].keep_only_lost(listing, survey_.awaited(listing.silent), files);
-    if (!files.empty()) short_of_copies.emplace_back(of_run.selected, listing, std::move(files));
+    if (files.empty()) return;
+    listings[of_run.selected] = listing;
+    short_of_copies[of_run.selected] = std::move(files);
   };
   SnapshotSurvey::Findings all = survey_.take(view, visit);
   earliest_look_ = pool_.watch.now() + (pool_.watch.now() - began);
   plan_mending(all.found);
   // The copying can take minutes, and the status must tell the truth meanwhile.
-  bool is_unfinished = !survey_.commit(all.noted, all.found);
+  const bool is_noted = survey_.commit(all.noted, all.found);
 
-  for (auto& [run, listing, files] : short_of_copies) {
-    if (all.are_copies_away) last_seen_[run].excuse_lone_copies(listing, all.awaited, files);
-    const size_t before = count_files(listing);
-    is_unfinished |= handover_.add_copies(run, listing, files);
-    is_unfinished |= count_files(listing) > before;  // Only a listing ends the count.
+  std::vector<ListedFile> to_copy;
+  for (auto& [run, files] : short_of_copies) {
+    if (all.are_copies_away) last_seen_[run].excuse_lone_copies(listings.at(run), all.awaited, files);
+    std::ranges::move(files, std::back_inserter(to_copy));
   }
+  const SnapshotHandover::Copying done = handover_.add_copies(listings, to_copy);
+  const bool is_unfinished = !is_noted || done.has_more || done.has_copied;  // Only a listing ends the count.
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (is_unfinished) next_look_ = ended + kAfterFailure;
@@ -290,8 +290,9 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
   mending.next_try = pool_.watch.now() + kAfterFailure;  // Unless it turns out better or worse.
   try {
     write_step({run.id(), step}, StepReader::Purpose::reading, true, mending.failures_in_a_row);
-    ask_for_files(pool_.engine, view.for_run(run.id()), Audience::everyone, step, ListingPurpose::tidy);
-    copy_step(run.id(), step);
+    const PoolView of_run = view.for_run(run.id());
+    ask_for_files(pool_.engine, of_run, Audience::everyone, step, ListingPurpose::tidy);
+    copy_step(run.id(), step, ask_for_files(pool_.engine, of_run, Audience::working, step));
     spdlog::info("wrote the snapshot of step {} of run {} again", step.value, run.name());
     mending = {.steps = std::move(mending.steps)};
   } catch (const HttpError& error) {

@@ -48,7 +48,7 @@ class SnapshotLeader {
   std::string withdraw_replacements(const pb::ClusterConfig& config, RunId writer);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step, StepReader::Purpose purpose, bool is_mending, int& failures_in_a_row);
-  SnapshotListing copy_step(RunId run, Step step);
+  SnapshotListing copy_step(RunId run, Step step, SnapshotListing listing);
   void look_for_losses(const PoolView& view);
   bool is_time_to_look(const PoolView& view);
   void plan_mending(SnapshotCatalogue& found);

@@ -26,6 +26,26 @@ pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net:
   return parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
 }
 
+// Gives each listed file to `listing_of` its run, unless that is null.
+void sort_into_listings(const PoolView& view, pb::SnapshotFiles listed,
+                        const std::function<SnapshotListing*(const ListedFile&)>& listing_of) {
+  const std::set<ServerId> members = members_of(view), departing = departing_members(*view.config);
+  // Of two copies of a file, clients are sent to the later one.
+  std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
+                        [&](const ListedFile& file) { return departing.contains(file.server()); });
+  for (ListedFile& file : *listed.mutable_files()) {
+    SnapshotListing* listing = listing_of(file);
+    if (listing == nullptr) continue;
+    if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
+      listing->left_receipts[step_of_snapshot(gone)].emplace_back(file).set_name(gone);
+    }
+    if (!is_snapshot_name(file.name()) || !members.contains(file.server())) continue;
+    const Step step = step_of_snapshot(file.name());
+    listing->taken_away.erase(step);
+    listing->files[step].push_back(std::move(file));
+  }
+}
+
 }  // namespace
 
 std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, std::set<ServerId>& silent) {
@@ -45,22 +65,27 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   SnapshotListing listing{.silent = silent};
   if (!only_step) listing.taken_away = noted_as_taken_away(view);
   pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, audience), purpose, listing.silent);
-  const std::set<ServerId> members = members_of(view);
-  listing.awaited = listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members);
-  // Of two copies of a file, clients are sent to the later one.
-  const std::set<ServerId> departing = departing_members(*view.config);
-  std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
-                        [&](const ListedFile& file) { return departing.contains(file.server()); });
-  for (ListedFile& file : *listed.mutable_files()) {
-    if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
-      listing.left_receipts[step_of_snapshot(gone)].emplace_back(file).set_name(gone);
-    }
-    if (!is_snapshot_name(file.name()) || !members.contains(file.server())) continue;
-    const Step step = step_of_snapshot(file.name());
-    listing.files[step].push_back(std::move(file));
-  }
-  std::erase_if(listing.taken_away, [&](Step step) { return listing.files.contains(step); });
+  listing.awaited = listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members_of(view));
+  sort_into_listings(view, std::move(listed), [&](const ListedFile&) { return &listing; });
   return listing;
+}
+
+std::map<RunId, SnapshotListing> ask_for_files_of_runs(EngineClient& engine, const PoolView& view,
+                                                       const std::set<RunId>& runs, std::set<ServerId>& silent) {
+  pb::SnapshotTask task;
+  task.mutable_listed_runs()->Add(runs.begin(), runs.end());
+  pb::SnapshotFiles listed =
+      ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, silent);
+  const std::set<ServerId> excused = with_their_givers(silent, heirs_in(*view.config), members_of(view));
+  std::map<RunId, SnapshotListing> listings;
+  for (const RunId run : runs) {
+    listings[run] = {
+        .taken_away = noted_as_taken_away(view.for_run(run)), .silent = silent, .excused = excused, .awaited = excused};
+  }
+  sort_into_listings(view, std::move(listed), [&](const ListedFile& file) {
+    return listings.contains(file.run()) ? &listings.at(file.run()) : nullptr;
+  });
+  return listings;
 }
 
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {

@@ -19,6 +19,10 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
                               std::optional<Step> only_step, ListingPurpose purpose = ListingPurpose::answer,
                               const std::set<ServerId>& silent = {});
 
+// Asks all members at once for the files that each of these runs has written itself. Adds those that do not answer to
+// `silent`.
+std::map<RunId, SnapshotListing> ask_for_files_of_runs(EngineClient& engine, const PoolView& view,
+                                                       const std::set<RunId>& runs, std::set<ServerId>& silent);
 // The runs of which a member has a folder. Adds the members that do not answer to `silent`.
 std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, std::set<ServerId>& silent);
 

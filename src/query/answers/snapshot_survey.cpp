@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/consensus/caps.h"
 #include "query/answers/snapshot_handover.h"
 #include "query/answers/snapshot_listing.h"
 #include "query/answers/snapshot_notes.h"
@@ -10,8 +11,17 @@
 namespace driftwell {
 namespace {
 
-// An absence that is shorter than this, as for a restart, has no file copied or written again.
-constexpr std::chrono::hours kLongAbsence(1);
+// A time that is further ahead of the pool's clock is forged, or from before that clock started again.
+constexpr uint64_t kClockSlackMs = 60'000;
+// One listing takes a round trip, however many runs it is about. This many runs or files take a server under a second.
+constexpr size_t kRunsOfAListing = 256, kFilesOfAListing = 8192;
+
+// The pool's own, which goes on under a new leader.
+uint64_t clock_ms(const PoolView& view, Instant now) {
+  return view.config->retention().clock_ms() +
+         std::chrono::duration_cast<std::chrono::milliseconds>(std::max(now - view.config_received, Duration()))
+             .count();
+}
 
 // The runs that have had a schedule, or of which the catalogue or a member has anything.
 std::set<RunId> runs_to_list(EngineClient& engine, const PoolView& view, const SnapshotCatalogue& noted,
@@ -25,6 +35,23 @@ std::set<RunId> runs_to_list(EngineClient& engine, const PoolView& view, const S
   return runs;
 }
 
+// Takes as many off `runs` as one listing should have.
+std::set<RunId> next_runs(const PoolView& view, const SnapshotCatalogue& noted, std::set<RunId>& runs) {
+  const size_t copies_of_a_snapshot = 2 * view.config->members_size();
+  // After an upgrade, a run of which the catalogue has nothing may have any number.
+  const bool is_counted = noted.is_complete && !noted.runs.empty();
+  std::set<RunId> chosen;
+  for (size_t files = 0; !runs.empty() && chosen.size() < kRunsOfAListing;) {
+    const auto records = noted.runs.find(*runs.begin());
+    files += records != noted.runs.end() ? records->second.size() * copies_of_a_snapshot
+             : is_counted                ? 0
+                                         : kFilesOfAListing / 16;
+    if (files > kFilesOfAListing && !chosen.empty()) break;
+    chosen.insert(runs.extract(runs.begin()));
+  }
+  return chosen;
+}
+
 void add_to_count(const SnapshotVerdict& verdict, SnapshotCount& count) {
   if (!verdict.is_short_of_copies) return;
   ++count.short_of_copies;
@@ -35,33 +62,25 @@ void add_to_count(const SnapshotVerdict& verdict, SnapshotCount& count) {
 
 SnapshotSurvey::Findings SnapshotSurvey::take(const PoolView& view, const Visitor& visit) {
   Findings all{.noted = SnapshotCatalogue::noted_in(*view.config)};
-  for (const RunId run : runs_to_list(pool_.engine, view, all.noted, all.silent)) {
-    const PoolView of_run = view.for_run(run);
-    const bool exists = of_run.run().id() != 0;
-    SnapshotListing listing =
-        ask_for_files(pool_.engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, all.silent);
-    std::erase_if(listing.files,
-                  [&](const auto& entry) { return exists && writer_of(of_run, entry.first).id() != run; });
-    all.silent = listing.silent;
-    listing.awaited = with_their_givers(awaited(all.silent), heirs_in(*view.config), members_of(view));
-
-    Verdicts verdicts = judge_snapshots(of_run, listing, all.noted);
-    for (const auto& [step, verdict] : verdicts) {
-      if (verdict.has_leftovers)
-        ask_for_files(pool_.engine, of_run, Audience::everyone, step, ListingPurpose::tidy, all.silent);
-      // Without a schedule, nothing would miss it.
-      if (!exists && verdict.fate == SnapshotFate::taken_away && verdict.gone_files.empty()) continue;
-      all.found.runs[run][step] = verdict;
-      add_to_count(verdict, all.found.count);
-      if (verdict.fate == SnapshotFate::to_be_written && all.noted.obstacles.contains(run))
-        all.found.obstacles[run] = all.noted.obstacles.at(run);
+  const uint64_t now_ms = clock_ms(view, pool_.watch.now());
+  long_absent_.clear();
+  for (const auto& [server, since_ms] : all.noted.silent_since_ms) {
+    if ((now_ms - std::min(now_ms, since_ms)) / 1000 >= caps.seconds_of_a_long_absence) long_absent_.insert(server);
+  }
+  for (std::set<RunId> runs = runs_to_list(pool_.engine, view, all.noted, all.silent); !runs.empty();) {
+    auto listings = ask_for_files_of_runs(pool_.engine, view, next_runs(view, all.noted, runs), all.silent);
+    const std::set<ServerId> givers = with_their_givers(awaited(all.silent), heirs_in(*view.config), members_of(view));
+    for (auto& [run, listing] : listings) {
+      listing.awaited = givers;
+      take_run(view.for_run(run), listing, visit, all);
     }
-    add_marks(run, listing, all.found.marks);
-    visit(of_run, listing, verdicts);
   }
 
-  std::erase_if(silent_since_, [&](const auto& entry) { return !all.silent.contains(entry.first); });
-  for (const ServerId server : all.silent) silent_since_.try_emplace(server, pool_.watch.now());
+  for (const ServerId server : all.found.runs.empty() ? std::set<ServerId>() : all.silent) {
+    const auto noted = all.noted.silent_since_ms.find(server);
+    all.found.silent_since_ms[server] =
+        noted == all.noted.silent_since_ms.end() || noted->second > now_ms + kClockSlackMs ? now_ms : noted->second;
+  }
   all.awaited = awaited(all.silent);
   all.are_copies_away = are_other_copies_on(all.awaited, all.found.marks, all.noted.marks);
   for (const auto& [server, mark] : all.noted.marks) {
@@ -70,6 +89,24 @@ SnapshotSurvey::Findings SnapshotSurvey::take(const PoolView& view, const Visito
   all.found.is_complete = all.noted.is_complete || all.silent.empty();
   if (!all.found.runs.empty() || !all.found.is_complete) all.found.count.servers = roll_of_servers(view);
   return all;
+}
+
+void SnapshotSurvey::take_run(const PoolView& view, const SnapshotListing& listing, const Visitor& visit,
+                              Findings& all) {
+  const RunId run = view.selected;
+  Verdicts verdicts = judge_snapshots(view, listing, all.noted);
+  for (const auto& [step, verdict] : verdicts) {
+    if (verdict.has_leftovers)
+      ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::tidy, all.silent);
+    // Without a schedule, nothing would miss it.
+    if (view.run().id() == 0 && verdict.fate == SnapshotFate::taken_away && verdict.gone_files.empty()) continue;
+    all.found.runs[run][step] = verdict;
+    add_to_count(verdict, all.found.count);
+    if (verdict.fate == SnapshotFate::to_be_written && all.noted.obstacles.contains(run))
+      all.found.obstacles[run] = all.noted.obstacles.at(run);
+  }
+  add_marks(run, listing, all.found.marks);
+  visit(view, listing, verdicts);
 }
 
 bool SnapshotSurvey::commit(const SnapshotCatalogue& noted, const SnapshotCatalogue& found) {
@@ -100,9 +137,7 @@ void SnapshotSurvey::add_whole(const PoolView& view, Step step, const SnapshotLi
 }
 
 std::set<ServerId> SnapshotSurvey::awaited(std::set<ServerId> silent) const {
-  for (const auto& [server, since] : silent_since_) {
-    if (pool_.watch.now() - since >= kLongAbsence) silent.erase(server);
-  }
+  for (const ServerId server : long_absent_) silent.erase(server);
   return silent;
 }
 

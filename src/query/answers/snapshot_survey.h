@@ -33,8 +33,10 @@ class SnapshotSurvey {
   std::set<ServerId> awaited(std::set<ServerId> silent) const;
 
  private:
+  void take_run(const PoolView& view, const SnapshotListing& listing, const Visitor& visit, Findings& all);
+
   const PoolAccess pool_;
-  std::map<ServerId, Instant> silent_since_;
+  std::set<ServerId> long_absent_;  // When the last survey began.
 };
 
 }  // namespace driftwell

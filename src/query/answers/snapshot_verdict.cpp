@@ -105,11 +105,8 @@ bool has_leftovers(const Evidence& known, const std::map<std::string, ListedFile
   const auto is_of_no_use = [&](const ListedFile& file) {
     return is_replaced(file, whole) && (known.is_still_written || !file.is_damaged());
   };
-  const auto is_of_another_writing = [&](const ListedFile& left) {
-    return left.receipt().layout() != whole.begin()->second.receipt().layout();
-  };
-  return std::ranges::any_of(known.files, is_of_no_use) ||
-         std::ranges::any_of(known.left_receipts, is_of_another_writing);
+  const auto is_stale = [&](const ListedFile& left) { return is_stale_receipt(left, known.files, whole); };
+  return std::ranges::any_of(known.files, is_of_no_use) || std::ranges::any_of(known.left_receipts, is_stale);
 }
 
 // Where copies are, and where they could be.
@@ -142,6 +139,13 @@ class Spread {
 };
 
 }  // namespace
+
+bool is_stale_receipt(const ListedFile& left, std::span<const ListedFile> files,
+                      const std::map<std::string, ListedFile>& whole) {
+  const auto file = whole.find(left.name());
+  if (file == whole.end() || file->second.receipt().layout() != left.receipt().layout()) return true;
+  return std::ranges::count_if(files, [&](const ListedFile& copy) { return can_stand_in(copy, file->second); }) > 1;
+}
 
 bool is_still_written(const PoolView& view, Step step) {
   const pb::Run& run = view.run();

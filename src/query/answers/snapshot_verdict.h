@@ -30,6 +30,10 @@ SnapshotVerdict judge_new_snapshot(const PoolView& view, const SnapshotListing& 
 // As `judge_snapshots`, with the snapshots that the selected run shares with its ancestors.
 std::map<Step, SnapshotVerdict> judge_lineage(const PoolView& view, const SnapshotListing& listing);
 
+// For a receipt without its file, beside a whole snapshot: whether it is of another writing, or its file has all its
+// copies again. It must then go, or a later loss of that file would pass for a taking away.
+bool is_stale_receipt(const ListedFile& left, std::span<const ListedFile> files,
+                      const std::map<std::string, ListedFile>& whole);
 // Whether the selected run still writes its snapshot of that step, if that is due or lost.
 bool is_still_written(const PoolView& view, Step step);
 

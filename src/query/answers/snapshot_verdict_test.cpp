@@ -173,6 +173,13 @@ TEST_P(SnapshotVerdicts, OfTwoWholeWritingsTheOneWithMoreCopiesCounts) {
   }
 }
 
+TEST_P(SnapshotVerdicts, TheReceiptOfACopyThatHasBeenMadeAgainElsewhereIsALeftover) {
+  scene.take_away_from("a");
+  EXPECT_FALSE(scene.look()->has_leftovers);
+  scene.add_file("c", 0);
+  EXPECT_TRUE(scene.look()->has_leftovers);
+}
+
 TEST(SnapshotVerdict, ALossStandsWhenAWriterFallsSilentWithItsNewFile) {
   Scene scene(State::living);
   scene.empty("ab");
