@@ -771,3 +771,9 @@ Each process now has a folder of its own, and 200 runs passed. No assertion has 
 - With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
 
 Review: pending.
+
+## A server that stays away under changing leaders
+
+With `--small-caps`, the hour that the pool waits before it copies an absent server's snapshots shrinks to a minute, like the other limits. Each such seed has one more phase at its end. No check has changed.
+
+Review: pending.

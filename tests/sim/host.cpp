@@ -18,7 +18,8 @@ constexpr Caps kSmallCaps{.commits_in_a_chunk = 4,
                           .read_barriers = 2,
                           .alerts_about_waiting_runs = 1,
                           .snapshots_pinned_ahead = 1,
-                          .deletions_of_series = 2};
+                          .deletions_of_series = 2,
+                          .seconds_of_a_long_absence = 60};
 
 // The rule of platform/trust/command_authorizer.h. The attacker does not try to forge an operator's signature.
 CommandVerdict authorize(const pb::Command& command, ServerId sender, const pb::ClusterConfig&) {

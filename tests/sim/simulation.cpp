@@ -1,5 +1,6 @@
 #include "tests/sim/simulation.h"
 
+#include "cluster/consensus/caps.h"
 #include "tests/sim/attack.h"
 #include "tests/sim/clients.h"
 #include "tests/sim/copy_referee.h"
@@ -108,6 +109,7 @@ class Simulation {
     if (referee_.all_repaired() && !timeline().chance.happens(0.5)) lose_a_minority(*run);
     restart_all_members(*run);
     if (series_) lose_files(*series_, *referee_.runs().find(run->id()));
+    if (options_.small_caps) stay_away_under_changing_leaders();
   }
 
   void lose_a_minority(const RunRecord& run) {
@@ -314,6 +316,34 @@ class Simulation {
       count.check_status(emptied, rows);
       return count.unmended() + rows;
     });
+  }
+
+  // No leader lasts as long as the pool waits for an absent server, and its snapshots must be copied all the same.
+  void stay_away_under_changing_leaders() {
+    Host& absent = *timeline().chance.among(members());
+    std::set<std::string> machines;
+    for (const Host* host : members()) {
+      if (host != &absent) machines.insert(host->server.machine());
+    }
+    const auto leaves_a_majority = [&](const Host* restarting) {
+      HostSet rest;
+      for (const Host* host : members()) {
+        if (host != &absent && host != restarting) rest.insert(host->id);
+      }
+      return referee_.is_majority(rest);
+    };
+    if (machines.size() < 2 || !std::ranges::all_of(members(), leaves_a_majority)) return;
+    CountReferee count(world_, referee_);
+    absent.wanted = false;
+    absent.crash();
+    timeline().count("fault", "(fault) a server stays away under changing leaders");
+    await("copy the snapshots of a server that stays away", std::chrono::seconds(caps.seconds_of_a_long_absence / 2),
+          [&] {
+            for (Host* host : members()) {
+              if (host->up() && host->view()->leader == host->id) host->restart();
+            }
+            return count.unmended();
+          });
   }
 
   // With all runs paused, the files must become whole. A removal must then leave them so at the moment when it ends.
