@@ -876,3 +876,8 @@ Review: pending
 `test_a_smooth_galaxy_is_one_group_at_rest_and_binds_what_its_rest_frame_does` accepted an empty catalogue, as a review noted. It now does so only if a direct unbinding keeps nothing either. Nothing else has changed.
 
 Review: pending
+## A server that stays away under changing leaders
+
+With `--small-caps`, the hour that the pool waits before it copies an absent server's snapshots shrinks to a minute, like the other limits. Each such seed has one more phase at its end. No check has changed.
+
+Review: pending.
