@@ -40,7 +40,7 @@ That alone was too generous for two discs that overlap and have no numbers. Thes
 
 The last limit was chosen on these pairs.
 
-In five steps of a barred galaxy of 120,000 particles, `centres`, `groups` and `bound` differed by 2.7 to 5.4 km/s, and now by 0.3 to 4.5. All three give that galaxy 3 to 26 km/s, as before, although its centre of mass rests. We have not checked whether its inner part really moves so.
+In five steps of a barred galaxy of 120,000 particles, `centres`, `groups` and `bound` differed by 2.7 to 5.4 km/s, and now by 0.3 to 4.5. But all three still [give it the velocity of its nucleus](../bugs/open/sloshing-nucleus-gives-the-velocity.md).
 
 ## Knots
 

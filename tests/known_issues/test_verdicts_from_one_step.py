@@ -6,7 +6,10 @@ import pytest
 import driftwell as client
 from cluster.test_merged_groups import run_of_three_spheres
 from cluster.test_satellites_that_cross_a_core import run_of, sphere
+from support import program
 from support.known_issue import known_issue
+from support.snapshots import read_hdf5, write_hdf5
+from support.workloads import Workload
 
 
 def test_a_group_that_has_merged_stays_merged(start_pool, tmp_path):
@@ -57,3 +60,21 @@ def test_a_followed_bar_turns_at_its_speed_in_each_interval(start_pool):
     turning = np.diff(bars.angle) % np.pi / np.diff(bars.times)
     with known_issue("followed-bars-jitter"):
         assert (bars.pattern_speed[1:] + bars.pattern_speed[:-1]) / 2 == pytest.approx(turning, rel=0.02)
+
+
+def test_a_resting_galaxy_whose_nucleus_sloshes_is_at_rest(start_pool, tmp_path):
+    """What lies within 2 kpc moves at 25 km/s, and what lies from there to 8 kpc has the opposite momentum."""
+    model = "galaxy:n=1.2e5,halo_mass=30,bulge_mass=0.3,star_fraction=0.5"
+    program.driftwell("evolve", "--ic", model, "--steps", 0, "--out", tmp_path / "model.hdf5")
+    galaxy = read_hdf5(tmp_path / "model.hdf5")
+    radii = np.linalg.norm(galaxy.position, axis=1)
+    inner, outer = radii < 2, (radii >= 2) & (radii < 8)
+    galaxy.velocity[inner, 0] += 25
+    galaxy.velocity[outer, 0] -= 25 * galaxy.mass[inner].sum() / galaxy.mass[outer].sum()
+    pool = start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", galaxy), *Workload(galaxy, 0.1).flags(), "--steps", 0,
+                      "--stay")
+    step = client.connect(pool.servers[0].url, pool.token, progress=False).wait(0)
+    assert np.linalg.norm(step.sums().mean_velocity) < 0.1
+    velocity = step.groups().velocities[0]
+    with known_issue("sloshing-nucleus-gives-the-velocity"):
+        assert np.linalg.norm(velocity) < 3

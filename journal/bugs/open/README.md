@@ -54,3 +54,4 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [Systems that overlap and have no labels are divided roughly (open)](overlapping-systems-without-labels.md)
 - [A barely bound system has no exact mass (open)](remnants-have-no-exact-mass.md)
 - [The angle of a followed bar jitters (open)](followed-bars-jitter.md)
+- [A resting barred galaxy gets the velocity of its sloshing nucleus (open)](sloshing-nucleus-gives-the-velocity.md)
