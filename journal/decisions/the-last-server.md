@@ -62,6 +62,16 @@ With only those outlines, its peers could do 52 to 100% of their walks, and most
 With outlines from 8 kB on, a server sent 3.6% more bytes of cells, and 52 messages in place of 40. We then raised that size to 30 kB.
 With large packets the mean wait for cells is only 0.07 s, and it fell to 0.06 and 0.04 s. On an ordinary network it was 0.26 s before links had stripes. **We did not time outlines by themselves there.**
 
+**What they cost, by count.** The recorded messages of a step had risen by 22%, and a review asked for the outlines' part. In the four simulated pools of `tests/counts`, with physics version 13:
+
+| | Messages of a server in a step | Bytes of a particle in a step |
+|---|---|---|
+| Without outlines | 32.5 | 27.1 |
+| With them | 37.3 | 28.9 |
+
+So they are 4.8 of the 6.6 further messages. At 57 µs each that is 0.3 ms of CPU time, and their bytes take 0.5 ms of a gigabit link. The twelve further messages of the larger pool above take 0.7 ms.
+Details follow their outline unasked, so they add no round trip. That is under a tenth of the 10 to 30 ms by which the wait fell, so the outlines stay. Their gain on an ordinary network has still not been timed.
+
 Outlines at once showed a fault of the new walk of physics version 12, through a wrong digest in the simulator. That walk chooses a pair kernel by a leaf's heaviest particle, and a leaf that came first as a stub never got that mass.
 Follow-ups had filled too few such leaves for any test to see it.
 

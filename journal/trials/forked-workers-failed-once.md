@@ -6,3 +6,5 @@ All four children of `test_forked_workers_get_their_own_answers` ended with stat
 A worker of pytest-xdist may run its tests on such a thread. We have no record of whether this one did.
 
 The test now forks from a `threading.Thread`, which avoids that. That thread first opens a connection for the children to inherit, and the assertions are the same.
+
+We later looked for that thread in 272 tests under pytest-xdist, 192 of them on crowded cores. All ran on the main thread, so the cause is still not proven.
