@@ -774,6 +774,14 @@ It still demands two whole copies, of that very order.
 `LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.
 Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
 
+Review: pending.
+
+## The test of a stopped run's room has left the known issues
+
+`known_issues/test_resume_without_room.py` is now the first test of `cluster/test_room_of_a_stopped_run.py`, with the same pool and runs. Its assertion must now pass.
+It also demands the reason of the refusal, that an earlier last step and a plain `resume` are refused too, and that the run is left as it was.
+
+Review: pending.
 **As strict.** Only the folder differs, and sharing it was a fault of the fixture. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The catalogue of snapshots, and `leave --dir`
@@ -783,6 +791,58 @@ Each process now has a folder of its own, and 200 runs passed. No assertion has 
 - The tests of one copy after `leave --dir`, and of a submitter's recovered run, have moved from `known_issues` to `cluster`. They make the same assertions, which must now hold.
 - With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
 
+Review: pending.
+
+## Two referees of the simulator excuse less
+
+- The referee of copies excused one repetition of any first copy whose step had once had a hold of its own. It now also demands that the leader ordered that copy while it showed the step as held.
+- The referee of storage saw a wait for room begin, but not end. An upload that ends for room is now excused only if, besides the old conditions, one leader has waited for the promised time without a break. A leader that crashes still counts as waiting until it restarts.
+
+Review: pending.
+
+## A seed's limit is a count of events
+
+A seed of the simulator was killed after 60 s of CPU time, which crowded cores stretch. It now fails after ten million events, and in proportion for pools of over 20 servers, as before. A loop within one event ends after 30 to 60 s of CPU time.
+Drills run 140,000 to 190,000 events in a second of CPU time, so the limit is the same for them. It is later in time for seeds whose events are dearer, such as those with 10,000 particles, which run 13,000 a second. The limit only ends seeds that never come to rest, and no promise rests on it.
+The largest counts were 0.5 million in 300 storms, 2.5 million in the drills, and 15 million of the 40 allowed in the drills of 80 servers.
+
+Review: pending.
+
+## Two bounds moved from real time to a virtual clock
+
+- `test_hang_at_a_change_of_run.py` demanded 4 real seconds. The situation `hang-at-a-change-of-run` demands the same 4 s in ten seeds, from when the resume is shown, and catches the planted bug `hang-awaited-until-a-step-is-stored`. The real test still demands that the run goes on, and now also that the thread is named.
+- `test_a_hung_server_holds_the_picture_no_longer_than_the_panels` demanded 15 real seconds. It now demands the same of the page's own timers: of the sum of those that gave up on an answer, and of any single one.
+- The situation of a side run's spin fails if it finds no holder, where it passed unstaged.
+- The tests of an early hang take three seeds each, where they took one. The two new ones missed the bound before the fix.
+
+Review: pending.
+
+## The test of shares in a collapse has fixed speeds
+
+`test_shares_stay_bounded_through_the_densest_moment` is back on the ordinary cores, with the same scene and limit. Its servers are real, but tell the balancer fixed speeds (`tests/support/fixed_speeds.cpp`), of which some are twice the others. So the shares follow the collapse and uneven speeds, and not the machine's other work.
+
+Review: pending.
+
+## Every expected failure must show
+
+`known_issue` lost `always=False`, so an expected failure that passes fails the tests. [The decision](decisions/expected-failures-that-always-show.md) lists the new form of each, and answers the four objections to the first attempt.
+The two expected failures of an early hang are gone, since it is mended: 60 seeds on 24 servers and 12 on 40 showed no miss. Their flags are now those of ordinary tests.
+Two earlier commits came back unchanged with it. "Restore the checks of owed steps and of a recheck" gives a run its 170,000 particles again, demands a shown step's digest where one phrase was forbidden, and gives a faulty server 10 steps in place of 20.
+"Tell the slow return of lost steps from other findings" lets campaign 306 excuse only a wait for lost steps, and campaign 213 nothing.
+
+Review: pending.
+
+## A staged situation whose bug is fixed
+
+The situation `submitters-run-brought-back` demands that no alert is shown, now that its bug is fixed.
+## Large runs of version 13 have other bits again
+
+[Wide leaves](decisions/bounded-force-errors.md#wide-leaves) change runs of 200,000 particles or more, and no smaller one.
+
+- `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, which no release has had.
+- The recorded work of a step falls from 381 to 359. A small pool's bytes rise from 28.9 to 30.0 a particle, since more remote leaves are opened.
+
+Review: pending.
 **Stricter.** Two expected failures must now hold, the simulator gains a phase after all its old ones, and `--restart` keeps the scene of a stopped server whose copies have not been made. The census's one test went with its code, and the new tests demand more of a loss. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The benchmark of catalogues has a reference of its own
@@ -801,3 +861,23 @@ Each process now has a folder of its own, and 200 runs passed. No assertion has 
 Two new tests are weaker than they look. The expected failure in `test_pause_that_a_clock_hides.py` accepts both outcomes, so its assertion cannot fail it. The test that a smooth galaxy is one group also accepts no group at all.
 
 These verdicts are by a model that did not write the changes, and it ran nothing for them. It read the diffs from 1309a45c to 651ca1ac, apart from the tests of the two features that b01a7464 removed.
+
+## The reference for the satellites of a live host had not settled
+
+After the forces of version 13 had changed its scene, `test_satellites_of_a_live_host_keep_their_ids_on_any_split` failed: `groups` gave one satellite 123 particles, and the reference 117, where the limit is 5%. The finder would give 125 if it went on until its frame did not move at all.
+That reference stopped after two frames, and its passes give 120, 117, 118, 118 and 118. It now repeats until its frame no longer changes, as that of `test_stripped_satellites_against_direct_unbinding` does. The seed, the scene and the limits are the same, and it takes nothing from the product.
+The change follows a failure, and the margin is narrow, at 4.2%. The remnant has more than one frame in which its nucleus rests: see [the frame of an unbinding](decisions/frame-of-an-unbinding.md).
+The case "near its end" of `test_a_satellite_keeps_its_own_particles_and_takes_no_others` failed too, with 190 against 177. Its passes give 164, 177, 176, 182 and 182, so it gets the same change, and the margin is 4.4%. Two stricter rules for the end of the finder's search changed neither result.
+
+Review: pending
+
+## A smooth galaxy could be no group at all
+
+`test_a_smooth_galaxy_is_one_group_at_rest_and_binds_what_its_rest_frame_does` accepted an empty catalogue, as a review noted. It now does so only if a direct unbinding keeps nothing either. Nothing else has changed.
+
+Review: pending
+## A server that stays away under changing leaders
+
+With `--small-caps`, the hour that the pool waits before it copies an absent server's snapshots shrinks to a minute, like the other limits. Each such seed has one more phase at its end. No check has changed.
+
+Review: pending.

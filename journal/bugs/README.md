@@ -11,6 +11,8 @@ The entries are in `closed/`. [The open bugs](open/README.md) have an index of t
 
 Many of these mended a forecast of the pool's bytes, which [slots and leases](../decisions/slots-and-leases.md) have replaced.
 
+- [Pins far below their limit nearly stopped the run](closed/pins-cost-their-square.md)
+- [`resume` accepted a stopped run whose room had been given away](closed/resume-skips-the-check-of-room.md)
 - [A disk quota stopped the pool](closed/quota-stopped-the-pool.md)
 - [`submit` accepted more copies than the pool has machines](closed/more-copies-than-machines.md)
 - [Interrupted uploads took room for a day, and were not counted](closed/abandoned-uploads.md)
@@ -135,6 +137,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Replays and lost steps
 
+- [A replay that could not fit blocked all others](closed/large-replay-blocked-all-others.md)
 - [A run stood still while other lost steps were restored before its own](closed/awaited-restoration-has-no-turn.md) (replaced: [runs no longer take turns](../decisions/runs-side-by-side.md))
 - [A branch of a deleted branch at the same step was never restored](closed/branch-of-a-deleted-branch-stayed-lost.md)
 - [A branch waited a minute for a restoration of twenty steps](closed/branch-waits-behind-other-restorations.md) (replaced: [runs no longer take turns](../decisions/runs-side-by-side.md))
@@ -301,6 +304,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [The snapshots of many runs made `leave --dir` fail, and held up the live run's](closed/many-runs-held-up-a-handover.md)
+- [Changes of the leader could put off the repair of a dead server's snapshots for ever](closed/new-leaders-put-off-copies-of-snapshots.md)
 - [The status called a repair finished while snapshots had one copy](closed/status-hid-files-with-one-copy.md)
 - [Snapshots of replaced and deleted runs were lost with no alert](closed/snapshots-were-lost-in-silence.md)
 - [After snapshots were taken away, removing a dead server could need `--force`, and new disks brought them back](closed/taken-snapshots-came-back.md)
@@ -388,6 +393,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Slow and hung servers
 
+- [A lab stayed out for ten minutes beside a lab that allows only outgoing connections](closed/lab-stayed-out-beside-a-closed-lab.md)
 - [A sound server with a costly slice was taken for hung](closed/costly-slice-was-taken-for-hung.md)
 - [A firewall that rejects calls had sound servers expelled](closed/rejecting-firewall-expelled-servers.md)
 - [An old CPU had to compute when only its disk was needed](closed/old-cpu-computed-for-a-copy.md)
@@ -611,6 +617,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Keys, tokens and clocks
 
+- [A member that was away while the others were replaced twice never rejoined](closed/member-refused-a-pool-replaced-twice.md)
 - [A former leader called a new token wrong, and accepted a revoked one](closed/new-token-got-a-401.md)
 - [An invitation that was written under a fast clock survived `revoke server`](closed/invitation-from-the-future.md)
 - [Any lab could pose as any host](closed/lab-poses-as-any-host.md)
@@ -756,6 +763,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Other bugs
 
+- [A run that waited for memory stopped every side run](closed/waiting-run-stopped-the-side-runs.md)
 - [The shorter manual dropped promises](closed/manual-dropped-promises.md)
 - [Sizes, durations and empty values were misread or refused](closed/numbers-of-flags-were-misread.md)
 - [The referee checked only the newest of the steps that were shown together](closed/adopted-steps-not-checked.md)
@@ -784,3 +792,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [280 waiting runs kept servers from rejoining](closed/waiting-runs-freeze-the-pool.md)
 - [Two tests of the network failed by chance](closed/network-tests-failed-by-chance.md)
 - [A stalled stripe with no pieces left stopped its whole link for a minute](closed/stalled-stripe-blocked-its-link.md)
+- [`submit` was refused by the old size of a resting server's disk](closed/old-size-of-a-resting-disk.md)
+- [A step that a server had promised went 5 s early on full disks](closed/waypoint-was-promised.md)
+- [Dead links that had been gone around still ended epochs](closed/dead-link-in-a-group-ended-epochs.md)
+- [One hang early in a run was held against a whole lab](closed/one-hang-was-held-against-a-lab.md)

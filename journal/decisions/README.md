@@ -163,6 +163,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step. It has been replaced.
 - [Tracked systems](tracked-systems.md): fixed sources, cores that locate them, a control for clumps, and one velocity.
+- [The frame of an unbinding](frame-of-an-unbinding.md): why a disc is unbound in the frame of its centre, and why the heaviest result is not the truest.
 - [A series across releases](series-across-releases.md): old rows stay until the new release has their successors.
 - [Series through time](series-through-time.md): orders without a leader, and one replay for many frames.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
@@ -194,6 +195,7 @@ Every design decision, by subject. [The fifteen that shape today's code](../READ
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
+- [Expected failures that always show](expected-failures-that-always-show.md): most open bugs are staged in virtual time, and a pass fails the test.
 - [A quicker `make test`](a-gate-of-ten-minutes.md): caches across checkouts, stages side by side, and how the cores are shared.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [Plain names](plain-names.md): the words of the first release, and those that replaced them.

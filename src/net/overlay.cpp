@@ -27,6 +27,12 @@ pb::Frame plain_probe() {
   return frame;
 }
 
+pb::Frame request_to_connect_back() {
+  pb::Frame frame;
+  frame.set_connect_back(true);
+  return frame;
+}
+
 // Other probes try out a link or a detour, so they say nothing about the route that their sender uses.
 bool takes_usual_route(const pb::Frame& frame) {
   const bool is_forwarded = frame.origin() != 0 || frame.destination() != 0;
@@ -238,7 +244,12 @@ void Overlay::deliver(ServerId hop, Lane lane, const pb::Frame& frame, SharedByt
   } else if (frame.has_probe_reply()) {
     take_probe_reply(from, frame.probe_reply());
   } else if (frame.has_connect_back()) {
-    if (links_.size() < link_limit()) keep_warm(from);
+    const bool has_room = links_.contains(from) || links_.size() < link_limit();
+    if (has_room && is_active(from)) {
+      keep_warm(from);
+    } else if (has_room && topology_.position(from)) {
+      send(from, Lane::control, plain_probe(), nullptr, {.first_hop = from});  // It tests its links, to return.
+    }
   } else if (const auto handler = handlers_.find(frame.kind_case()); handler != handlers_.end()) {
     const Path path = frame.origin() == 0 ? Path{from} : Path{from, frame.first_forwarder(), hop};
     try {
@@ -387,6 +398,11 @@ void Overlay::tick() {
   health_.expect_stalls(network_.expected_stalls());
   for (const ServerId server : health_.tick()) probe(server);
   std::erase_if(ways_back_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
+  // The link that such a detour replaces is still being probed, and its first answer ends the detour.
+  for (auto& [server, detour] : detours_) {
+    if (is_broken(server) && can_forward(detour.hop) && !slow_servers_.contains(detour.hop))
+      detour.expires = std::max(detour.expires, health_.last_answer(server) + kLearnedRouteLasts);
+  }
   std::erase_if(detours_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   for (const auto& [server, detour] : detours_) {
     if (links_.contains(server)) keep_warm(server, is_closed(server) ? kKeepaliveRetry : kProbeEvery);
@@ -407,7 +423,11 @@ void Overlay::probe(ServerId server) {
 
   // A peer is never dialled just because it is silent: a leader that is only slow would be dialled by everyone.
   if (hop != server && links_.contains(server)) try_route(server, server);
-  const auto suits = [&](ServerId other) { return other != server && other != hop && can_forward(other); };
+  const auto could = [&](ServerId other) { return other != server && other != hop && can_forward(other); };
+  const auto is_quick = [&](ServerId other) { return could(other) && !slow_servers_.contains(other); };
+  const bool can_choose =
+      health_.silence(server) < kSilenceOfALostRoute / 2 && std::ranges::any_of(group_and_gateways_, is_quick);
+  const auto suits = [&](ServerId other) { return can_choose ? is_quick(other) : could(other); };
   const uint64_t draw = random_();
   const Group& candidates = draw % 3 == 0 ? group_and_gateways_ : topology_.group_of(draw % 3 == 1 ? server : self());
   ServerId forwarder = first_in(candidates, random_() % (candidates.size() + 1), suits);
@@ -482,9 +502,7 @@ void Overlay::choose_bulk_peers() {
     bulk_peers_.push_back(server);
     if (links_.contains(server) || links++ >= link_limit()) continue;
     // Even a call that is declined costs the callee a link. So the peer is asked to call, if it has room.
-    pb::Frame frame;
-    frame.set_connect_back(true);
-    send(server, Lane::control, std::move(frame));
+    send(server, Lane::control, request_to_connect_back());
   }
 }
 
@@ -517,8 +535,14 @@ void Overlay::test_links() {
   for (const ServerId server : group_and_gateways_) {
     const auto link = links_.find(server);
     if (link == links_.end() || clock_.now() - link->second.probed < kProbeEvery) continue;
+    const bool is_stalled = link->second.silence(clock_.now()) >= kSuspectAfter;
     link->second.note_probe(clock_.now());
     send(server, Lane::control, plain_probe(), nullptr, {.first_hop = server});
+    if (!is_stalled) continue;
+    // A firewall may let only the peer open this link, and nobody keeps up a link to a server that is not active.
+    const auto suits = [&](ServerId other) { return other != server && can_forward(other); };
+    const ServerId forwarder = first_in(group_and_gateways_, random_() % group_and_gateways_.size(), suits);
+    if (forwarder != 0) send(server, Lane::control, request_to_connect_back(), nullptr, {.first_hop = forwarder});
   }
 }
 
@@ -540,6 +564,13 @@ void Overlay::tend_links() {
   if (links_.size() != known_links) return;
   links_due_ = now + kKeepaliveRetry / 2;
   for (const ServerId server : group_and_gateways_) keep_detour(server);
+  if (topology_.groups().size() > 1) {
+    // Others' packets enter the group here, so it must be known whether a peer behind a broken link answers at all.
+    for (const ServerId server : topology_.group_of(self())) {
+      if (is_active(server) && is_broken(server) && now - health_.last_answer(server) >= kKeepaliveRetry)
+        send(server, Lane::control, plain_probe(), nullptr, {.awaits_answer = true});
+    }
+  }
   for (const ServerId server : neighbours_) {
     if (!contains(group_and_gateways_, server)) keep_detour(server);
   }

@@ -18,7 +18,8 @@ constexpr Caps kSmallCaps{.commits_in_a_chunk = 4,
                           .read_barriers = 2,
                           .alerts_about_waiting_runs = 1,
                           .snapshots_pinned_ahead = 1,
-                          .deletions_of_series = 2};
+                          .deletions_of_series = 2,
+                          .seconds_of_a_long_absence = 60};
 
 // The rule of platform/trust/command_authorizer.h. The attacker does not try to forge an operator's signature.
 CommandVerdict authorize(const pb::Command& command, ServerId sender, const pb::ClusterConfig&) {
@@ -103,6 +104,9 @@ Host::Host(World& world, const pb::Server& description)
       world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
   notes.seeds = invited_seeds();
+  if (world.scenario.disk_bytes) disk.set_capacity(*world.scenario.disk_bytes);
+  if (world.scenario.last_disk_bytes && name() == world.scenario.servers.back().name())
+    disk.set_capacity(*world.scenario.last_disk_bytes);
   if (world.scenario.file_faults) file_faults = std::make_unique<FileFaults>(folder);
 }
 

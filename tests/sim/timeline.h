@@ -1,6 +1,7 @@
 // Virtual time: one queue of events for the whole simulated world, and the record of what happened in it.
 #pragma once
 
+#include <atomic>
 #include <bit>
 #include <map>
 #include <string>
@@ -56,6 +57,10 @@ class Timeline {
   void remember(uint64_t value) { fingerprint_ = (std::rotl(fingerprint_, 23) ^ value) * 0x9e3779b97f4a7c15; }
   uint64_t fingerprint() const { return fingerprint_; }
 
+  // How many events all timelines of this process have run, and how many they may. A signal handler may read the first.
+  static inline std::atomic<uint64_t> events_run = 0;
+  static inline uint64_t most_events = UINT64_MAX;
+
   Chance chance;
 
  private:
@@ -75,5 +80,11 @@ class Timeline {
   Counts counts_;
   uint64_t fingerprint_ = 0;
 };
+
+// For a promise that an open bug breaks. The breach is counted and the seed goes on, so that all else is still checked.
+// A test in tests/known_issues looks for that count.
+inline void expect(Timeline& timeline, bool holds, const std::string& breach) {
+  if (!holds) timeline.count("stage", "(known issue) " + breach);
+}
 
 }  // namespace driftwell::sim

@@ -3,7 +3,7 @@
 The [known issues](../../../README.md#known-issues) say what each means for a user. When one is fixed, move its entry to `../closed/`, and list it in [the index of closed bugs](../README.md).
 
 - [Researchers among many kept steps slow a large run severalfold](many-kept-steps-slow-the-run.md)
-- [A run on full disks can wait for room for ever (open)](run-can-wait-for-room-for-ever.md)
+- [A run on full disks can wait for room for ever (open in part)](run-can-wait-for-room-for-ever.md)
 - [With thousands of kept steps, a departure waits for the whole inventory (open)](departures-wait-for-the-inventory.md)
 - [Three promises have exceptions that they do not state (open)](three-promises-have-exceptions.md)
 - [Some faulty inputs equal valid ones, and are accepted (open)](inputs-with-two-meanings.md)
@@ -26,6 +26,8 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [A server whose clock has not counted a pause answers from an old view](pause-that-a-clock-hides.md)
 - [Rows that release 0.6 wrote can be swapped unnoticed](rows-of-0-6-name-no-series.md)
 - [Series with long lists of IDs are refused within a token's limits](series-with-long-lists.md)
+- [A snapshot that is copied straight from a server's folder has the mark of its day (open)](copied-file-keeps-its-mark.md)
+- [Two virtual machines on one host count as two, and a checkpoint can lack its third copy (open)](machines-that-share-a-host.md)
 - [A late release that names no pin ends a newer one](late-release-without-a-number.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](member-speaks-as-another.md)
@@ -45,7 +47,12 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [A run kept at most 1,000 steps, whatever the disks held](thousand-kept-steps.md)
 - [A submitter's small runs take up to 3.7 times its `--cores`](small-runs-pass-their-cores.md)
 - [The first `submit` can replace a server's certificate, so that an open page finds no server](first-submit-changes-the-certificate.md)
-- [`submit` can be refused after a resting server's `--disk` has been raised](old-size-of-a-resting-disk.md)
-- [`resume` accepts a stopped run whose room has been given to others](resume-skips-the-check-of-room.md)
+- [`submit` refuses runs that release 0.5 computed on the same disks](submit-refuses-runs-that-fitted.md)
 - [Thousands of waiting runs overload the leader (open)](thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](too-many-peers-in-a-mass-enrolment.md)
+- [A group that has merged or dissolved can come back (open)](groups-come-back.md)
+- [A satellite without a label is missed unless it is a peak of density (open)](satellites-without-a-peak.md)
+- [Systems that overlap and have no labels are divided roughly (open)](overlapping-systems-without-labels.md)
+- [A barely bound system has no exact mass (open)](remnants-have-no-exact-mass.md)
+- [The angle of a followed bar jitters (open)](followed-bars-jitter.md)
+- [A resting barred galaxy gets the velocity of its sloshing nucleus (open)](sloshing-nucleus-gives-the-velocity.md)
