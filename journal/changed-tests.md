@@ -774,15 +774,14 @@ It still demands two whole copies, of that very order.
 `LargeAnswerTest.RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest` failed in 144 of 200 runs, eight at a time. Every fixture's scratch folder was `/tmp`, and a service that starts deletes the answers that it finds in its own.
 Each process now has a folder of its own, and 200 runs passed. No assertion has changed.
 
-Review: pending.
+**As strict.** Only the folder differs, and sharing it was a fault of the fixture. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The test of a stopped run's room has left the known issues
 
 `known_issues/test_resume_without_room.py` is now the first test of `cluster/test_room_of_a_stopped_run.py`, with the same pool and runs. Its assertion must now pass.
 It also demands the reason of the refusal, that an earlier last step and a plain `resume` are refused too, and that the run is left as it was.
 
-Review: pending.
-**As strict.** Only the folder differs, and sharing it was a fault of the fixture. This verdict is by a model that did not write the change, and it ran nothing.
+**Stricter.** The pool and the runs are the same, and the refusal that was expected to be missing is now demanded, with its reason and in two more cases. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The catalogue of snapshots, and `leave --dir`
 
@@ -791,14 +790,14 @@ Review: pending.
 - The tests of one copy after `leave --dir`, and of a submitter's recovered run, have moved from `known_issues` to `cluster`. They make the same assertions, which must now hold.
 - With `--files`, each seed of the simulator has one more phase at its end, and a new referee of the status. The earlier phases draw the same numbers, and have the same checks.
 
-Review: pending.
+**Stricter.** Two expected failures must now hold, the simulator gains a phase after all its old ones, and `--restart` keeps the scene of a stopped server whose copies have not been made. The census's one test went with its code, and the new tests demand more of a loss. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## Two referees of the simulator excuse less
 
 - The referee of copies excused one repetition of any first copy whose step had once had a hold of its own. It now also demands that the leader ordered that copy while it showed the step as held.
 - The referee of storage saw a wait for room begin, but not end. An upload that ends for room is now excused only if, besides the old conditions, one leader has waited for the promised time without a break. A leader that crashes still counts as waiting until it restarts.
 
-Review: pending.
+**Stricter.** Each excuse keeps its old conditions and gains one. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## A seed's limit is a count of events
 
@@ -806,7 +805,7 @@ A seed of the simulator was killed after 60 s of CPU time, which crowded cores s
 Drills run 140,000 to 190,000 events in a second of CPU time, so the limit is the same for them. It is later in time for seeds whose events are dearer, such as those with 10,000 particles, which run 13,000 a second. The limit only ends seeds that never come to rest, and no promise rests on it.
 The largest counts were 0.5 million in 300 storms, 2.5 million in the drills, and 15 million of the 40 allowed in the drills of 80 servers.
 
-Review: pending.
+**Looser** (b6936487). Seeds with dear events get about 770 s in place of 60, and the old limit had failed a real seed, which took 72 s. It would be as strict if events were weighed by their work, or if each kind of seed had the count that 60 quiet seconds ran. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## Two bounds moved from real time to a virtual clock
 
@@ -815,13 +814,13 @@ Review: pending.
 - The situation of a side run's spin fails if it finds no holder, where it passed unstaged.
 - The tests of an early hang take three seeds each, where they took one. The two new ones missed the bound before the fix.
 
-Review: pending.
+**Looser** in its first two points (4f8c148e and 9c7dab73), and stricter in the other two. Real servers now have 45 s in place of 4, and the page's test passes with any number of short rests or with no timer at all, so both real bounds must stay beside the new checks. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The test of shares in a collapse has fixed speeds
 
 `test_shares_stay_bounded_through_the_densest_moment` is back on the ordinary cores, with the same scene and limit. Its servers are real, but tell the balancer fixed speeds (`tests/support/fixed_speeds.cpp`), of which some are twice the others. So the shares follow the collapse and uneven speeds, and not the machine's other work.
 
-Review: pending.
+**Looser** (3e29ffc4). A wrong measurement of speed can no longer fail the test, which keeps a limit that allowed for noisy speeds. It would be as strict with the old case beside the new one. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## Every expected failure must show
 
@@ -830,11 +829,14 @@ The two expected failures of an early hang are gone, since it is mended: 60 seed
 Two earlier commits came back unchanged with it. "Restore the checks of owed steps and of a recheck" gives a run its 170,000 particles again, demands a shown step's digest where one phrase was forbidden, and gives a faulty server 10 steps in place of 20.
 "Tell the slow return of lost steps from other findings" lets campaign 306 excuse only a wait for lost steps, and campaign 213 nothing.
 
-Review: pending.
+**Looser** in two places (734ebdd9), and otherwise stricter or justified, since a pass now fails and campaigns excuse less. The test of early hangs had seeds 1 to 16, of which only 1 and 8 are now demanded, and no test shows the gap of 5.2 s that seed 14 still has with a hang after 12 s. `test_memory_is_short.py` may end one step after its kill, where it demanded five. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## A staged situation whose bug is fixed
 
 The situation `submitters-run-brought-back` demands that no alert is shown, now that its bug is fixed.
+
+**Stricter.** The seed now fails if the alert is shown. This verdict is by a model that did not write the change, and it ran nothing.
+
 ## Large runs of version 13 have other bits again
 
 [Wide leaves](decisions/bounded-force-errors.md#wide-leaves) change runs of 200,000 particles or more, and no smaller one.
@@ -842,8 +844,7 @@ The situation `submitters-run-brought-back` demands that no alert is shown, now 
 - `GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, which no release has had.
 - The recorded work of a step falls from 381 to 359. A small pool's bytes rise from 28.9 to 30.0 a particle, since more remote leaves are opened.
 
-Review: pending.
-**Stricter.** Two expected failures must now hold, the simulator gains a phase after all its old ones, and `--restart` keeps the scene of a stopped server whose copies have not been made. The census's one test went with its code, and the new tests demand more of a loss. This verdict is by a model that did not write the change, and it ran nothing.
+**Justified.** The answers of all released versions stay, and the counts follow a deliberate change whose reason is recorded. The bytes may rise by 4%, but the limit on work falls by 6%. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The benchmark of catalogues has a reference of its own
 
@@ -869,15 +870,35 @@ That reference stopped after two frames, and its passes give 120, 117, 118, 118 
 The change follows a failure, and the margin is narrow, at 4.2%. The remnant has more than one frame in which its nucleus rests: see [the frame of an unbinding](decisions/frame-of-an-unbinding.md).
 The case "near its end" of `test_a_satellite_keeps_its_own_particles_and_takes_no_others` failed too, with 190 against 177. Its passes give 164, 177, 176, 182 and 182, so it gets the same change, and the margin is 4.4%. Two stricter rules for the end of the finder's search changed neither result.
 
-Review: pending
+**Justified.** A reference that has settled is the truer one, another test already used it, and the seeds, scenes and 5% stay. But the first case passes by one particle of the reference, the finder is about 4% heavier in both, and its own settled answer of 125 would fail, so that difference is not explained. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## A smooth galaxy could be no group at all
 
 `test_a_smooth_galaxy_is_one_group_at_rest_and_binds_what_its_rest_frame_does` accepted an empty catalogue, as a review noted. It now does so only if a direct unbinding keeps nothing either. Nothing else has changed.
 
-Review: pending
+**Stricter.** An empty catalogue now needs the agreement of a direct unbinding. This verdict is by a model that did not write the change, and it ran nothing.
+
 ## A server that stays away under changing leaders
 
 With `--small-caps`, the hour that the pool waits before it copies an absent server's snapshots shrinks to a minute, like the other limits. Each such seed has one more phase at its end. No check has changed.
 
-Review: pending.
+**Stricter.** The new phase comes after all the old ones and can fail, and the product's own hour stays in seeds without small caps. This verdict is by a model that did not write the change, and it ran nothing.
+
+## The simulated day has exact first cuts
+
+In the simulated day every particle is now a landmark for the first plan (e0d4d1c5). The few landmarks that it had gave one slow server 2.8 million particles in place of 1.6. Real runs do not change.
+
+**Looser.** It eases the workload of the early hangs, which had missed their bound: the old cuts were too rough, but the new ones are exact, where real ones err by a few per cent. It would be as strict if the cuts had a real run's error. This verdict is by a model that did not write the change, and it ran nothing.
+
+## Further changes after 9613f8ee that had no entry
+
+- **Stricter.** `test_pause_that_a_clock_hides.py` accepted both outcomes. It now tries up to 19 pauses, and fails if none shows the bug (7d656960).
+- **Stricter.** P280 promises again that a group keeps its ID until it dissolves or merges, and expected failures show where it does not (fae1f46b).
+- **As strict.** Two planted bugs edit the new lines of the review of lost steps (53f53447). `visitor_room_test.cpp` follows an interface (907361c1), the catalogue's round trip has one more field (97e2c743), and the direct sums of `scene_errors.py` prefer wider vectors (03cf6605).
+- **Justified.** The day's recorder names its run, where it could follow the wrong one (0dbaf86e). A long day pauses both runs before its answers are checked (db3a7f3b).
+- **Justified.** A new expected failure for readers who fill the fast disks did not show its bug, and was removed (8d57391c). That bug stays open, and has no test.
+- **Justified.** The new situation `overfilled-after-losses` has a planted bug of four edits in place of one (9d201d25). So it is not known to catch the loss of any one of those four safeguards.
+
+Three new tests prove less than they seem to. `test_overfilled_pool.py` accepts a 503 for its shown step. `shared_uplink_test.cpp` has its own model of a probe's wait, so it would not notice every fix. `test_gaps_in_a_simulated_day.py` lost its new case of an early hang in the costliest server (9c7dab73), and no test demands that case in its place.
+
+These verdicts are by a model that did not write the changes, and it ran nothing for them. It read the changes to existing tests from 9613f8ee to 0499b004.
