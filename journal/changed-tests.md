@@ -902,3 +902,16 @@ In the simulated day every particle is now a landmark for the first plan (e0d4d1
 Three new tests prove less than they seem to. `test_overfilled_pool.py` accepts a 503 for its shown step. `shared_uplink_test.cpp` has its own model of a probe's wait, so it would not notice every fix. `test_gaps_in_a_simulated_day.py` lost its new case of an early hang in the costliest server (9c7dab73), and no test demands that case in its place.
 
 These verdicts are by a model that did not write the changes, and it ran nothing for them. It read the changes to existing tests from 9613f8ee to 0499b004.
+
+## Seven changes that were called looser are taken back
+
+None of them reached the main branch in its looser form.
+
+- A seed of the simulator has its 60 s of CPU time again, beside the count of events.
+- `test_hang_at_a_change_of_run.py` demands its 4 real seconds again, and the page's test its 15, beside the new checks. Both are now `roomy`, as tests that watch the clock are meant to be.
+- The collapse test has its old `roomy` case with measured speeds, beside that with fixed ones.
+- In the simulated day only every second particle is a landmark. With 256 particles a server, a share then errs by about 6%, where a real one errs by a few per cent.
+- The hang after 8 s demands all of the seeds 1 to 16, and 19. The gap of seed 14 with a hang after 12 s is an expected failure.
+- `test_memory_is_short.py` makes five steps after its kill before it may end.
+
+Review: pending

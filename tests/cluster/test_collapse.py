@@ -52,10 +52,12 @@ def test_a_local_run_that_cannot_fit_in_this_machine_is_refused(driftwell, tmp_p
     assert done.returncode == 2 and "MiB of memory" in done.stderr
 
 
-def test_shares_stay_bounded_through_the_densest_moment(start_pool, reference):
+@pytest.mark.parametrize("speeds", [pytest.param({}, marks=pytest.mark.roomy, id="measured"),
+                                    pytest.param({"binary": FAULTY_BINARY, "env": {"DRIFTWELL_FIXED_SPEEDS": "1"}},
+                                                 id="fixed")])
+def test_shares_stay_bounded_through_the_densest_moment(speeds, start_pool, reference):
     steps, flags = 30, ("--dt", FREE_FALL / 24)
-    pool = start_pool("--ic", IC, "--servers", 8, "--steps", steps, *flags,
-                      binary=FAULTY_BINARY, env={"DRIFTWELL_FIXED_SPEEDS": "1"})
+    pool = start_pool("--ic", IC, "--servers", 8, "--steps", steps, *flags, **speeds)
     assert pool.wait() == 0
     assert pool.digests == reference(IC, steps, *flags)
     # Shares follow the servers' speeds, and some are twice as fast as others.

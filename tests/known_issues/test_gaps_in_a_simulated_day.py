@@ -39,3 +39,17 @@ def test_the_gap_meets_its_bound(fault):
     miss = next(misses(FAULTS[fault]), None)
     with known_issue("gaps-pass-their-bound"):
         assert not miss, miss
+
+
+def test_no_gap_of_a_runs_first_seconds_passes_the_bound():
+    flags = "--servers 40 --slow-from-start --healthy 22 --slowdown 0 --day 0 --pause 60 --pause-at 12 --longest-gap 5"
+
+    def is_late(seed):
+        command = [BINARY.with_name("driftwell_day"), *flags.split(), "--seed", str(seed)]
+        done = subprocess.run(command, capture_output=True, text=True)
+        assert done.returncode == 0 or "no step was committed for" in done.stdout, done.stdout[-1000:]
+        return done.returncode != 0
+
+    first_late = next(filter(is_late, [14, *SEEDS]), None)
+    with known_issue("gaps-pass-their-bound"):
+        assert first_late is None

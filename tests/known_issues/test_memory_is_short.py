@@ -37,6 +37,7 @@ def test_a_large_move_beside_large_answers_stays_within_the_limit(tmp_path):
         for name, fault in ("e", signal.SIGTERM), ("d", signal.SIGKILL):
             labs.advance(5)
             labs.servers[name].signal(fault)
+        labs.advance(5)
         # The peak depends on which queries meet. It has always passed the limit within 25 steps.
         for _ in range(200):
             labs.advance(1)

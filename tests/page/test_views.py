@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import time
 from urllib.parse import parse_qsl, urlsplit
 
 import numpy as np
@@ -213,6 +214,7 @@ def test_the_chosen_run_outlasts_a_reload_but_its_step_stays_with_it(page, start
     page.wait_for("#moment span", "step 6")
 
 
+@pytest.mark.roomy
 def test_a_hung_server_holds_the_picture_no_longer_than_the_panels(page, start_pool):
     pool = start_pool("--ic", "plummer:n=300", "--steps", 2, "--keep-every", 1, "--stay")
     pool.wait_for_step(2)
@@ -228,8 +230,10 @@ def test_a_hung_server_holds_the_picture_no_longer_than_the_panels(page, start_p
         }, ms);
     """)
     own.signal(signal.SIGSTOP)
+    began = time.monotonic()
     page.find("#slider").send_keys(Keys.HOME)
     page.wait_for("#moment span", "step 0")
+    assert time.monotonic() - began < 15, "that is how long a picture may take"
     waits = page.driver.execute_script("return waits")
     for_answers = sum(ms for ms, is_for_an_answer in waits if is_for_an_answer)
     assert max([for_answers] + [ms for ms, _ in waits]) < 15_000, "that is how long a picture may take"

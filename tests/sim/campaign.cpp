@@ -15,6 +15,12 @@ namespace {
 // Ends a seed that never comes to rest. It is a count, so that crowded cores fail no seed. See README.md for its size.
 constexpr uint64_t kEventsForASeed = 10'000'000;
 constexpr size_t kServersForOneLimit = 20;  // A larger pool has more events, and may have more in proportion.
+// Events may be dear, so CPU time has a limit too. The address sanitizer makes the same work five times as long.
+#ifdef __SANITIZE_ADDRESS__
+constexpr rlim_t kCpuSecondsForASeed = 300;
+#else
+constexpr rlim_t kCpuSecondsForASeed = 60;
+#endif
 // Ends a seed that loops within one event. Those take milliseconds.
 constexpr time_t kCpuSecondsForAnEvent = 30;
 constexpr size_t kMaxReportBytes = 1 << 16;
@@ -57,8 +63,11 @@ void watch_for_an_endless_event() {
 }
 
 [[noreturn]] void run_child(const Child& child, const Campaign& campaign, const Options& options) {
-  Timeline::most_events = kEventsForASeed * std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
-  const rlimit no_core{0, 0};
+  const size_t size = std::max<size_t>(1, options.servers.value_or(0) / kServersForOneLimit);
+  Timeline::most_events = kEventsForASeed * size;
+  const rlim_t cpu_s = campaign.cpu_factor * kCpuSecondsForASeed * size;
+  const rlimit limit{cpu_s, cpu_s}, no_core{0, 0};
+  setrlimit(RLIMIT_CPU, &limit);
   setrlimit(RLIMIT_CORE, &no_core);
   watch_for_an_endless_event();
   Outcome outcome = simulate(child.seed, options);

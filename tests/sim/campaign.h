@@ -11,6 +11,7 @@ struct Campaign {
   size_t jobs = 1;
   size_t most_failures = SIZE_MAX;  // No seed is started after so many.
   bool twice = false;               // Each seed must also repeat itself exactly.
+  size_t cpu_factor = 1;            // Of the usual limit on a seed's CPU time.
 };
 
 // Prints each failure, and then how often each path was reached. Returns the number of failures.

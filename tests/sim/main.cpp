@@ -24,6 +24,8 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", campaign.jobs, "How many seeds to run at once, or the threads of one calm seed")
       ->check(CLI::PositiveNumber);
   app.add_option("--most-failures", campaign.most_failures, "Stop after so many");
+  app.add_option("--cpu-factor", campaign.cpu_factor, "Multiply the limit on a seed's CPU time, for a slow machine")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--twice", campaign.twice, "Check that each seed repeats itself exactly");
   app.add_flag("--trace", options.trace, "Print all that happens");
   app.add_flag("--log", options.log, "Print all that happens, but for the packets");

@@ -38,7 +38,7 @@ Such work now does not count. Of 16 seeds with a hang after 8 s, the gap went fr
 
 Finer first cuts and [a fairer blame](../closed/one-hang-was-held-against-a-lab.md) have since mended nearly all of those, and [three faults of detours](../closed/dead-link-in-a-group-ended-epochs.md) are mended too.
 With `--long-logs`, twelve seeds now have gaps of at most 4.2 s, and `simulator_hang_with_long_logs` demands the bound.
-One of 56 days without it still has a gap of 5.2 s (seed 14, with the hang after 12 s). It comes before the hang: a server at a tenth of the speed is given work, and one step takes 4.2 s.
+One of 56 days without it still has a gap of 5.2 s (seed 14, with the hang after 12 s). It comes before the hang: a server at a tenth of the speed is given work, and one step takes 4.2 s. `tests/known_issues/test_gaps_in_a_simulated_day.py` shows it.
 
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear [are gone around](../closed/dead-links-between-labs-stopped-the-run.md).

@@ -15,14 +15,14 @@ constexpr size_t kLandmarksPerServer = 2048;
 // A guess, which the balancer corrects when it next tries the server.
 constexpr double kStragglerSpeed = 0.1;
 
-// Where each particle stands for many, each is a landmark. A large run has hundreds of blocks for each server, and the
-// few blocks of its stand-in would give it far rougher cuts.
+// Where each particle stands for many, every second one is a landmark, so that shares err by some per cent. A large run
+// has hundreds of blocks for each server, and the few blocks of its stand-in would give it far rougher cuts.
 std::vector<Key> sample_of(const Model& model, const Physics& physics, size_t servers, uint64_t particle_weight) {
   std::vector<Key> sample;
   if (particle_weight > 1) {
     Particles all;
     for (size_t block = 0; block < model.blocks(); ++block) model.generate(physics, block, all);
-    for (size_t i = 0; i < all.size(); ++i) sample.push_back(key_of(all.get(i).position, all.id[i]));
+    for (size_t i = 0; i < all.size(); i += 2) sample.push_back(key_of(all.get(i).position, all.id[i]));
   } else {
     const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
     for (size_t i = 0; i < size; ++i)
