@@ -10,4 +10,4 @@
 
 **The cost.** A timer for each reader, which first fires after 5.8 s, and a thread for each row that is computed while the series has such a pin.
 
-**The test.** `AQueryKeepsItsStepForAsLongAsItComputes`. No test covers the series' thread, which needs a replayed row of over a minute.
+**The test.** `AQueryKeepsItsStepForAsLongAsItComputes`. No test covers the series' thread, which needs a replayed row of over a minute. In a trial on one core, two such rows of about 200 s each came without a new start.
