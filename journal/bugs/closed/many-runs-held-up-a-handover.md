@@ -8,6 +8,8 @@
 
 **The fix.** One listing covers up to 256 runs, or fewer if the catalogue says that they have many files. One order to an heir covers files of any runs, and it fetches eight at a time.
 
+In the tester's case, on a crowded machine, `leave --dir` then succeeded after 55 s, with both copies of every file made. The live run got 5 of its 29 snapshots meanwhile, and the others stayed due.
+
 **The cost.** An heir has up to eight pieces of 1 MB in memory, and as many threads. The look still shares its thread with the writing, so a pool with very many files delays a due snapshot by as long as they take to list.
 
 **The test.** `test_the_snapshots_of_hundreds_of_runs_are_handed_over_within_the_time_of_a_departure`.

@@ -11,5 +11,6 @@ A mismatch ends the epoch before the step is committed, and the step is computed
 **What it does not cover.** A bit that flips in a kick between its use and its sum, or in the bytes that the coder has just written, spoils the record before it is sealed. Only replaying each change before its commit would find that, and the scrub does it later. The black holes' paths have no sum before they enter a change.
 
 **The cost.** Each change and its kicks are summed once more by their owner, each base too, and each record has 9 more bytes on the wire. A holder still sums a record once.
+The sum takes 0.07 to 0.09 ns of CPU time a byte, for 20 kB to 20 MB. At about 12 bytes, that adds about 1 ns for each particle and step, and 3 ns for a base. No whole step was timed.
 
 **The tests.** `StoreTest.ARecordThatHasChangedSinceItWasSealedIsNotWritten` and `HotSlicesTest.LastKicksThatHaveChangedInMemoryAreNotTakenOver`. Every test of the step runner requires each record to be sealed. No test flips a bit of a record in a real server.
