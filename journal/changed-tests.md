@@ -914,4 +914,16 @@ None of them reached the main branch in its looser form.
 - The hang after 8 s demands all of the seeds 1 to 16, and 19. The gap of seed 14 with a hang after 12 s is an expected failure.
 - `test_memory_is_short.py` makes five steps after its kill before it may end.
 
-Review: pending
+**Five are as strict or stricter, one is justified, and one is still looser in the page's test** (e3e2708d, compared with 1309a45c).
+
+| The change | Verdict |
+|---|---|
+| A seed's limit | **Stricter.** The old limit on CPU time is back with its old factors, no test raises it, and the count of events is added |
+| The two real bounds | **Stricter** for the hung thread, which has its 4 s and was already `roomy` through `tests/support/cores.py`. **Still looser** for the page. Its 15 s are back, but it ran on the ordinary cores before, and its new checks of timers cannot see slow work. The guide to testing allows the mark, but we found no recorded failure that shows the old test to be wrong. Without the mark it would be stricter |
+| Shares in a collapse | **Stricter.** The old case has its old scene, limit and mark, and the case with fixed speeds is added |
+| The first cuts of the simulated day | **Justified,** though the workload is still easier than at 1309a45c. The old cuts gave one server 75% too much, and the new ones err about as much as the earlier review asked. The 6% are calculated, and the few per cent of a real run are an estimate |
+| The seeds of an early hang | **Stricter.** Seeds 1 to 16 were an expected failure, and each must now meet the bound with at most one false epoch |
+| The gap with a hang after 12 s | **Stricter,** since no test showed it. The new test accepts a late gap of any length in any of 60 seeds, before or after the hang. So it does not prove the 5.2 s of seed 14, which were measured with other cuts |
+| Steps after the kill when memory is short | **As strict.** The five steps are back, and at least one more follows |
+
+This verdict is by a model that did not write the change, and it ran nothing. No other test has changed since 0499b004.
