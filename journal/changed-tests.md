@@ -927,3 +927,5 @@ None of them reached the main branch in its looser form.
 | Steps after the kill when memory is short | **As strict.** The five steps are back, and at least one more follows |
 
 This verdict is by a model that did not write the change, and it ran nothing. No other test has changed since 0499b004.
+
+The mark has since been removed from the page's test, as the review asked.

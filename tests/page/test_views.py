@@ -214,7 +214,6 @@ def test_the_chosen_run_outlasts_a_reload_but_its_step_stays_with_it(page, start
     page.wait_for("#moment span", "step 6")
 
 
-@pytest.mark.roomy
 def test_a_hung_server_holds_the_picture_no_longer_than_the_panels(page, start_pool):
     pool = start_pool("--ic", "plummer:n=300", "--steps", 2, "--keep-every", 1, "--stay")
     pool.wait_for_step(2)
