@@ -100,3 +100,5 @@ The full tests of 651ca1ac failed in five places. Four were not chance, and show
 | `test_the_python_package_does_not_fall_back_on_a_server_that_has_left` | A method had gained an argument | It has a default |
 | Two cases of `test_groups.py` | Physics version 13 gave their scenes other bits, and `groups` was then 5.1% and 7% heavier than the reference | See the entries on systems |
 | `test_a_long_day_has_a_second_run_and_a_series_and_reports_what_servers_hold` | A race in the benchmark: its recorder asked for the default run, which was still the second one | The recorder names its run |
+
+We ended the run at 0499b004 unfinished, after eleven minutes without a failure. A review had called seven of its changes to tests looser, so it could not land.
