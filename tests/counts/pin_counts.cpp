@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/repair/lost_steps.h"
 #include "cluster/repair/repair_goals.h"
 #include "cluster/repair/replay_source.h"
 #include "cluster/retention/pins.h"
@@ -51,6 +52,26 @@ struct Pool {
 
 void review(Pool& pool) { review_holds(*pool.config.mutable_retention(), pool.inputs()); }
 
+// Readers stay on a third as many steps as are pinned.
+void visits(Pool& pool) {
+  for (uint64_t step = 0; step < pool.last / 3; ++step) {
+    pb::Hold& owed = *pool.config.mutable_retention()->add_owed() = hold_on_step(pb::Hold::PIN, kRun, {step}, 0);
+    owed.set_charged_to("ada");
+    owed.set_expires_ms(60'000);
+  }
+  review(pool);
+}
+
+// Every pinned step is lost.
+void losses(Pool& pool) {
+  LossSurvey survey;
+  for (uint64_t step = 1; step <= pool.last - 100; ++step) survey.missing.insert({kRun, {step}});
+  RetentionInputs inputs = pool.inputs();
+  inputs.unreadable = std::make_shared<const std::set<RunStep>>(survey.missing);
+  const Amend amend = [&]() -> pb::ClusterConfig& { return pool.config; };
+  DW_CHECK(review_lost_steps(amend, inputs, survey).unreadable_steps == survey.missing.size());
+}
+
 void pin(Pool& pool) {
   pb::Command::Pin pin;
   pin.set_step(pool.last);
@@ -78,7 +99,8 @@ extern "C" [[gnu::noinline]] void counted_chore(const std::function<void(Pool&)>
 
 int main(int count, char** words) {
   const std::map<std::string, std::function<void(Pool&)>> chores{
-      {"review", review}, {"pin", pin}, {"repair", repair}, {"replay", replay}, {"store", store}};
+      {"review", review}, {"visits", visits}, {"losses", losses}, {"pin", pin},
+      {"repair", repair}, {"replay", replay}, {"store", store}};
   DW_CHECK(count == 3);
   Pool pool(std::stoull(words[2]));
   counted_chore(&chores.at(words[1]), &pool);

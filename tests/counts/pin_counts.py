@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tempfile
 
-CHORES = ("review", "pin", "repair", "replay", "store")
+CHORES = ("review", "visits", "losses", "pin", "repair", "replay", "store")
 FEW, MANY = 1500, 6000
 MOST_GROWTH = 1.5 * MANY / FEW  # Sorting may take a little more than the proportion. A square takes 16 times as much.
 

@@ -29,29 +29,66 @@ struct RunLoss {
   bool can_be_recomputed = false;
 };
 
+// One run's holds, of which there may be thousands, by the steps that they cover.
+class HoldsByStep {
+ public:
+  HoldsByStep(const pb::Retention& retention, const pb::Run& run) : all_(wanted(retention, run)) {
+    for (const Hold& hold : all_) {
+      if (hold.has_last() && hold.last() == hold.first()) {
+        on_one_step_.emplace(Step{hold.first()}, &hold);
+      } else {
+        on_ranges_.push_back(&hold);
+      }
+    }
+  }
+
+  Wanted::Holds on(Step step) const {
+    Wanted::Holds holds;
+    const auto add = [&](const Hold& hold) {
+      if (range_of(hold).contains(step)) holds.emplace_back(hold);
+    };
+    for (const Hold* hold : on_ranges_) add(*hold);
+    for (auto [at, end] = on_one_step_.equal_range(step); at != end; ++at) add(*at->second);
+    return holds;
+  }
+
+ private:
+  const Wanted all_;
+  std::multimap<Step, const Hold*> on_one_step_;
+  std::vector<const Hold*> on_ranges_;
+};
+
+// The steps without which the run or a branch cannot go on.
+std::set<Step> awaited_steps(const RetentionInputs& inputs, const pb::Run& run) {
+  std::set<Step> steps{newest_or_first(run, history_of(inputs.histories, run.id()))};
+  for (const Hold& hold : inputs.config.retention().holds()) {
+    if (hold.reason() == Hold::BRANCH && hold.run() == run.id()) steps.insert({hold.first()});
+  }
+  std::erase_if(steps, [&](Step step) { return !is_awaited(inputs.config, inputs.histories, run, step); });
+  return steps;
+}
+
 // Whether the step is held for a client that wants it now. Nothing may have been promised, as when the copies of a pin
 // were lost before it could be confirmed. But such a hold can last or be renewed, so the step must come back.
-bool is_wanted_by_a_client(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+bool is_wanted_by_a_client(const pb::ClusterConfig& config, const pb::Run& run, Step step, const Wanted::Holds& on_it) {
   if (is_deleted(run) && !is_in_use(config, run, step)) return false;
-  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
-    const bool is_on_it = hold.reason() == Hold::PIN && hold.run() == run.id() && hold.first() == step.value;
-    return is_on_it && (is_clients_pin(hold) || !hold.charged_to().empty());
+  return std::ranges::any_of(on_it, [&](const Hold& hold) {
+    return hold.reason() == Hold::PIN && (is_clients_pin(hold) || !hold.charged_to().empty());
   });
 }
 
 // What an alert calls the step, or null if nobody was promised that it would last.
-const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step) {
+const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step, const Wanted::Holds& on_it) {
   const pb::ClusterConfig& config = inputs.config;
   const History& history = history_of(inputs.histories, run.id());
   const bool is_in_use_here = !is_deleted(run) || is_in_use(config, run, step);
-  const Wanted holds = wanted(config.retention(), run);
   for (const auto& kind : kKindsOfStep) {
     const auto keeps_it = [&](const Hold& hold) {
-      if (hold.reason() != kind.first || !range_of(hold).contains(step)) return false;
+      if (hold.reason() != kind.first) return false;
       if (hold.reason() == Hold::RECENT && step != newest_or_first(run, history)) return false;
       return (is_in_use_here || hold.reason() == Hold::BRANCH) && is_promised(config, history, run, hold);
     };
-    if (std::ranges::any_of(holds, keeps_it)) return kind.second;
+    if (std::ranges::any_of(on_it, keeps_it)) return kind.second;
   }
   return nullptr;
 }
@@ -61,9 +98,13 @@ std::vector<RunLoss> find_losses(const RetentionInputs& inputs) {
   for (const pb::Run& run : inputs.config.runs()) {
     RunLoss loss{&run};
     const std::set<RunStep>& unreadable = *inputs.unreadable;
-    for (auto at = unreadable.lower_bound({run.id(), {}}); at != unreadable.end() && at->first == run.id(); ++at) {
-      const char* kind = kind_of(inputs, run, at->second);
-      if (kind || is_wanted_by_a_client(inputs.config, run, at->second)) loss.steps[at->second] = kind;
+    auto at = unreadable.lower_bound({run.id(), {}});
+    if (at == unreadable.end() || at->first != run.id()) continue;
+    const HoldsByStep holds(inputs.config.retention(), run);
+    for (; at != unreadable.end() && at->first == run.id(); ++at) {
+      const Wanted::Holds on_it = holds.on(at->second);
+      const char* kind = kind_of(inputs, run, at->second, on_it);
+      if (kind || is_wanted_by_a_client(inputs.config, run, at->second, on_it)) loss.steps[at->second] = kind;
     }
     if (loss.steps.empty()) continue;
     loss.can_be_recomputed = can_be_recomputed(inputs, run);
@@ -99,8 +140,9 @@ class Restorer {
     for (const pb::Run& run : config_.runs()) {
       if (run.replay().restores() == holder.id()) take_along(work, run);
     }
+    const std::set<Step> awaited = awaited_steps(inputs_, holder);
     for (const Step step : due) {
-      const bool is_for_a_run = is_awaited(config_, inputs_.histories, holder, step);
+      const bool is_for_a_run = awaited.contains(step);
       if (is_for_a_run) in_demand_.emplace(holder.id(), step);
       const int places = is_for_a_run                               ? kMaxRestoringReplays
                          : in_demand_.contains({holder.id(), step}) ? kMaxRestoringReplaysForClients
@@ -328,14 +370,13 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   if (!inputs.disks.full) {
     Restorer restorer(amend, inputs, steps_in_demand(config, inputs.histories, *inputs.unreadable));
     for (const RunLoss& loss : losses) {
+      const std::set<Step> awaited = awaited_steps(inputs, *loss.run);
       std::set<Step> due;
       for (const auto& entry : loss.steps) {
         const Step step = entry.first;
         const bool was_let_go =
             survey.missing.contains({loss.run->id(), step}) && is_kept_again(config.retention(), loss.run->id(), step);
-        if (has_waited || was_let_go || is_certain(loss, step) ||
-            is_awaited(inputs.config, inputs.histories, *loss.run, step))
-          due.insert(step);
+        if (has_waited || was_let_go || is_certain(loss, step) || awaited.contains(step)) due.insert(step);
       }
       restorer.add(*loss.run, due);
     }
@@ -349,11 +390,12 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
     std::erase_if(loss.steps, [](const auto& entry) { return entry.second == nullptr; });
     const Step newest = newest_or_first(*loss.run, history_of(inputs.histories, id));
     if (loss.steps.contains(newest) && !why_hopeless(config, loss, newest).empty()) report.losses.add_blocked_runs(id);
+    const std::set<Step> awaited = awaited_steps(inputs, *loss.run);
     for (const auto& entry : loss.steps) {
-      if (is_certain(loss, entry.first)) {
-        std::ranges::copy(fail_branches(amend, inputs, loss, entry.first), std::back_inserter(report.failed_branches));
-      } else {
+      if (!is_certain(loss, entry.first)) {
         report.losses.set_are_certain(false);
+      } else if (awaited.contains(entry.first)) {
+        std::ranges::copy(fail_branches(amend, inputs, loss, entry.first), std::back_inserter(report.failed_branches));
       }
     }
     // Clients can read a step from servers that are left out.

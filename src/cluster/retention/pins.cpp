@@ -305,12 +305,17 @@ void expire_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     return hold.has_expires_ms() && hold.expires_ms() <= inputs.clock_ms;
   };
   std::map<std::pair<RunId, uint64_t>, Hold*> lingering;  // With their entries in the list of owed steps.
+  std::map<std::pair<RunId, uint64_t>, bool> have_visits_ended;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.reason() != Hold::PIN || !is_brief(hold)) continue;
+    have_visits_ended.try_emplace({hold.run(), hold.first()}, true).first->second &= has_expired(hold);
+  }
   bool is_room_being_freed = false;
   for (Hold& owed : *retention.mutable_owed()) {
     if (owed.reason() != Hold::PIN || owed.charged_to().empty() || has_expired(owed)) continue;
     is_room_being_freed |= owed.asked_ms() != 0 && inputs.clock_ms - owed.asked_ms() < milliseconds_in(kTimeToFreeRoom);
-    const Hold* pin = find_pin(retention, owed.run(), {owed.first()}, "");
-    if (pin && has_expired(*pin) && !inputs.disks.crowded) lingering[{owed.run(), owed.first()}] = &owed;
+    const std::pair step(owed.run(), owed.first());
+    if (have_visits_ended[step] && !inputs.disks.crowded) lingering[step] = &owed;
   }
   if (!lingering.empty() && !is_room_being_freed) {
     // The oldest step has the fewest visitors left.
