@@ -929,3 +929,9 @@ None of them reached the main branch in its looser form.
 This verdict is by a model that did not write the change, and it ran nothing. No other test has changed since 0499b004.
 
 The mark has since been removed from the page's test, as the review asked.
+
+## A place has a lab and a machine
+
+Two tests in `snapshot_handover_test.cpp` follow that interface. Each place has its former name as both, and the cases and results are the same.
+
+Review: pending

@@ -304,6 +304,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [A kill during a repair made a later loss pass for a taking away](closed/kill-in-a-repair-hid-a-loss.md)
+- [Two labs on one machine counted as two copies of a snapshot](closed/two-labs-on-one-machine-were-two-copies.md)
+- [A removal went by an old verdict, and took the last copies of snapshots](closed/removal-trusted-an-old-verdict.md)
 - [The snapshots of many runs made `leave --dir` fail, and held up the live run's](closed/many-runs-held-up-a-handover.md)
 - [Changes of the leader could put off the repair of a dead server's snapshots for ever](closed/new-leaders-put-off-copies-of-snapshots.md)
 - [The status called a repair finished while snapshots had one copy](closed/status-hid-files-with-one-copy.md)
@@ -426,6 +429,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [Both keepers of a series could be on one machine](closed/series-had-both-keepers-on-one-machine.md)
+- [A satellite's group took a patch of a disc that a rigid halo holds](closed/satellite-took-a-patch-of-a-disc.md)
 - [The mark of false energies hid a doubt about later steps](closed/false-energies-hid-a-doubt.md)
 - [The `groups` of a branch began with the first step of a later ancestor](closed/groups-began-with-a-strangers-step.md)
 - [`shape` called a shell converged while it shrank to a needle](closed/collapsing-shells-were-called-converged.md)
@@ -744,6 +749,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Upgrades
 
+- [After an upgrade, a removal gave up a replaced run's snapshots](closed/upgrade-forgot-a-replaced-runs-snapshots.md)
 - [A new run with an ID that release 0.7 had deleted wrote over that run's snapshots](closed/id-that-0-7-deleted-came-back.md)
 - [A series joined two releases' answers](closed/series-joined-two-releases.md)
 - [The work after release 0.8 changed physics version 12 and wire version 14 in place](closed/physics-version-12-changed-in-place.md)

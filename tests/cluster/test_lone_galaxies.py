@@ -77,3 +77,15 @@ def test_a_stripped_disc_binds_what_the_frame_of_its_peak_does(seed, start_pool)
     plain = satellites.unbind(as_snapshot(step.particles()), np.inf, frame, 0.1).mass.sum()
     assert 0 < 0.9 * plain < step.bound().mass
     assert step.groups().masses == pytest.approx([plain], rel=0.1)
+
+
+@pytest.mark.parametrize("satellite", [
+    "1.disc_mass=2,2.mass_factor=0.02,2.x=100,2.vy=120",
+    "1.disc_mass=1.5,2.n=1000,2.disc_mass=0,2.bulge_mass=0,2.halo=hernquist,2.halo_mass=0.1,2.halo_scale=0.3,2.z=10,"
+    "2.vx=150"], ids=["far off", "just above"])
+def test_a_satellite_takes_no_patch_of_a_disc_that_a_rigid_halo_holds(satellite, start_pool):
+    model = f"encounter:n=15000,seed=7,1.halo_mass=0,1.bulge_mass=0,{satellite}"
+    step = run_of(start_pool, "--ic", model, "--external", "nfw:mass=55,scale=16", "--steps", 0).wait(0)
+    own, groups = step.particles(galaxy=2), step.groups()
+    nearest = np.linalg.norm(groups.centres - np.median(own.coordinates, axis=0), axis=1).argmin()
+    assert groups.masses[nearest] == pytest.approx(own.masses.sum(), rel=0.03)

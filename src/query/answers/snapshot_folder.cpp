@@ -420,6 +420,7 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
   file.has_receipt() ? write_receipt(path, file.receipt()) : remove_with_receipt(path);
   draft.publish();
   draft.sync_folder();
+  if (file.has_receipt()) store_receipt(path, file.receipt());
 }
 
 Bytes SnapshotFolder::give_piece(const pb::SnapshotTask& task) {

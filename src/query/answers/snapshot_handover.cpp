@@ -44,6 +44,13 @@ size_t places_wanted(const Leaver& leaver, const Places& staying) {
   return leaver.is_restart || count_places(staying) < 2 ? 1 : 2;
 }
 
+// Whether a copy there would be in a second lab, or else on a second machine.
+bool spreads_further(const CopyPlace& place, const Places& copies) {
+  if (copies.empty()) return true;
+  const CopyPlace& first = copies.begin()->second;
+  return count_labs(copies) < 2 ? place.lab != first.lab : place.machine != first.machine;
+}
+
 // A server keeps its heir, and otherwise gets one in another lab that has inherited from few.
 class HeirChoice {
  public:
@@ -67,7 +74,7 @@ class HeirChoice {
     if (failures.size() >= kMaxHeirsTried) return 0;
     for (int allowed = 0; allowed < kTriesOfAnHeir; ++allowed) {
       const auto may_try = [&](ServerId id) {
-        return staying.contains(id) && !copy.places_that_have_it.contains(std::string(staying.at(id))) &&
+        return staying.contains(id) && spreads_further(staying.at(id), copy.places_that_have_it) &&
                (!failures.contains(id) || failures.at(id) <= allowed);
       };
       if (const ServerId heir = choose(copy.source.server(), may_try)) return heir;
@@ -75,22 +82,26 @@ class HeirChoice {
     return 0;
   }
 
-  ServerId in_another_lab(ServerId giver, const Resting& failed) { return for_second_copy(giver, failed, places_); }
+  ServerId apart_from(ServerId giver, const Resting& failed) {
+    return choose(giver,
+                  [&](ServerId id) { return !failed.contains(id) && places_[id].is_apart_from(places_[giver]); });
+  }
+  ServerId in_another_lab(ServerId giver, const Resting& failed) {
+    return choose(giver, [&](ServerId id) { return !failed.contains(id) && places_[id].lab != places_[giver].lab; });
+  }
   ServerId on_another_machine(ServerId giver, const Resting& failed) {
-    return for_second_copy(giver, failed, machines_);
+    return choose(giver,
+                  [&](ServerId id) { return !failed.contains(id) && machines_[id].is_apart_from(machines_[giver]); });
   }
 
  private:
-  ServerId for_second_copy(ServerId giver, const Resting& failed, Places& places) {
-    return choose(giver, [&](ServerId id) { return !failed.contains(id) && places[id] != places[giver]; });
-  }
-
   ServerId choose(ServerId giver, const std::function<bool(ServerId)>& is_fit) {
     if (!places_.contains(giver)) return 0;
     std::vector<std::tuple<bool, bool, int, ServerId>> candidates;
     for (const auto& [id, inheritances] : inheritances_) {
       if (!is_fit(id)) continue;
-      candidates.emplace_back(!heirs_.contains({giver, id}), places_[id] == places_[giver], inheritances, id);
+      candidates.emplace_back(!heirs_.contains({giver, id}), !places_[id].is_apart_from(places_[giver]), inheritances,
+                              id);
     }
     if (candidates.empty()) return 0;
     const ServerId heir = std::get<ServerId>(std::ranges::min(candidates));
@@ -189,10 +200,10 @@ std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const s
     WantedCopy copy{file};
     for (const ListedFile& other : files) {
       if (staying.contains(other.server()) && can_stand_in(other, file))
-        copy.places_that_have_it.emplace(staying.at(other.server()));
+        copy.places_that_have_it[other.server()] = staying.at(other.server());
     }
     const auto is_the_same = [&](const WantedCopy& other) { return can_stand_in(other.source, file); };
-    if (copy.places_that_have_it.size() < wanted && std::ranges::none_of(copies, is_the_same))
+    if (count_places(copy.places_that_have_it) < wanted && std::ranges::none_of(copies, is_the_same))
       copies.push_back(std::move(copy));
   }
   return copies;
@@ -250,17 +261,22 @@ Handover SnapshotHandover::verdict(const Leaver& leaver) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Progress>& progress = givers_[leaver.id];
   if (!progress || progress->leaver != leaver) progress = std::make_shared<Progress>(Progress{.leaver = leaver});
-  return progress->verdict;
+  return progress->is_outdated(*view) ? Handover::copying() : progress->verdict;
+}
+
+bool SnapshotHandover::Progress::is_outdated(const PoolView& view) const {
+  return verdict.is_safe() && roll != roll_of_servers(view);
 }
 
 // A lack is judged anew after a while, since servers may have returned or got room.
-void SnapshotHandover::finish(Progress& progress, Handover verdict) {
+void SnapshotHandover::finish(Progress& progress, const PoolView& view, Handover verdict) {
   progress.to_copy.clear();
   progress.failures.clear();
   progress.silences = 0;
-  progress.next_try = pool_.watch.now() + kAfterALack;
+  progress.next_try = verdict.is_safe() ? Instant() : pool_.watch.now() + kAfterALack;
   const std::lock_guard lock(mutex_);
   progress.verdict = std::move(verdict);
+  progress.roll = roll_of_servers(view);
 }
 
 void SnapshotHandover::advance() {
@@ -268,7 +284,8 @@ void SnapshotHandover::advance() {
   const Givers givers = givers_;
   lock.unlock();
   for (const auto& [giver, progress] : givers) {
-    if (progress->verdict.is_safe() || pool_.watch.now() < progress->next_try) continue;
+    const bool is_done = progress->verdict.is_safe() && !progress->is_outdated(*pool_.watch.view());
+    if (is_done || pool_.watch.now() < progress->next_try) continue;
     if (progress->to_copy.empty()) take_inventory(*progress);
     if (!progress->to_copy.empty()) copy_batch(*progress);
   }
@@ -307,7 +324,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     progress.to_copy.clear();
     progress.next_try = pool_.watch.now() + kAfterFailure;
     if (++progress.silences == kMaxSilences)
-      finish(progress, Handover::lacking("it does not list its files of snapshots"));
+      finish(progress, *view, Handover::lacking("it does not list its files of snapshots"));
     return;
   }
   // The receipts that show what has been taken away go with the leaver, so the catalogue must have that first.
@@ -320,7 +337,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   if (!std::ranges::all_of(counted_on, was_noted)) return;
   if (lack.empty() && must_be_sure && all.silent.contains(leaver.id))
     lack = doubt_about_unknown_snapshots(*view->config, all, seen_of_deleted_runs);
-  finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
+  finish(progress, *view, lack.empty() ? Handover::safe() : Handover::lacking(lack));
 }
 
 void SnapshotHandover::copy_batch(Progress& progress) {
@@ -332,7 +349,7 @@ void SnapshotHandover::copy_batch(Progress& progress) {
   for (; !copies.empty(); copies.pop_back()) {
     const ServerId heir = choice.for_departure(copies.back(), staying, progress.failures);
     if (heir == 0) {
-      return finish(progress, Handover::lacking("no other server could take its files of snapshots"));
+      return finish(progress, *view, Handover::lacking("no other server could take its files of snapshots"));
     }
     if (is_full(batches[heir])) break;
     *batches[heir].add_inherit() = std::move(copies.back().source);
@@ -350,7 +367,7 @@ SnapshotHandover::Copying SnapshotHandover::add_copies(const std::map<RunId, Sna
   std::erase_if(resting_until_, [&](const auto& entry) { return pool_.watch.now() > entry.second; });
   const ViewPtr view = pool_.watch.view();
   HeirChoice choice(*view);
-  std::map<ServerId, ServerId> heir_of, nearby_heir_of;
+  std::map<ServerId, ServerId> heir_of, on_another_machine, in_another_lab;
   std::map<std::pair<RunId, Step>, std::set<std::string>> on_one_machine;
   const auto is_on_one_machine = [&](const ListedFile& file) {
     const auto [names, is_new] = on_one_machine.try_emplace({file.run(), step_of_snapshot(file.name())});
@@ -366,12 +383,15 @@ SnapshotHandover::Copying SnapshotHandover::add_copies(const std::map<RunId, Sna
   for (const ListedFile& file : files) {
     const ServerId giver = file.server();
     if (!heir_of.contains(giver)) {
-      heir_of[giver] = choice.in_another_lab(giver, resting_until_);
-      if (heir_of[giver] == 0) nearby_heir_of[giver] = choice.on_another_machine(giver, resting_until_);
+      heir_of[giver] = choice.apart_from(giver, resting_until_);
+      if (heir_of[giver] == 0) {
+        on_another_machine[giver] = choice.on_another_machine(giver, resting_until_);
+        in_another_lab[giver] = choice.in_another_lab(giver, resting_until_);
+      }
     }
     ServerId heir = heir_of[giver];
     has_refused_files_ |= heir == 0 && !resting_until_.empty();
-    if (heir == 0 && is_on_one_machine(file)) heir = nearby_heir_of[giver];
+    if (heir == 0) heir = is_on_one_machine(file) ? on_another_machine[giver] : in_another_lab[giver];
     if (heir == 0) continue;
     if (is_full(batches[heir])) {
       has_more = true;

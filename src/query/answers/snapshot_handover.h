@@ -27,7 +27,7 @@ std::set<ServerId> departing_members(const pb::ClusterConfig& config);
 
 struct WantedCopy {
   ListedFile source;
-  std::set<std::string> places_that_have_it;
+  Places places_that_have_it;
 };
 // Of the files that are listed for one step, the sound ones on the `sources` that are in fewer than `wanted` places of
 // the servers that stay.
@@ -69,7 +69,11 @@ class SnapshotHandover {
     std::map<ServerId, int> failures;  // Of each heir that was tried.
     int silences = 0;
     Instant next_try{};
-    Handover verdict;  // Guarded by the mutex. Only `advance` uses the rest.
+    // These two are guarded by the mutex. Only `advance` uses the rest.
+    Handover verdict;
+    uint64_t roll = 0;  // The `roll_of_servers` of the verdict's inventory.
+    // A server that has gone or started again may have lost the copies.
+    bool is_outdated(const PoolView& view) const;
   };
   enum class Fault { of_the_heir, of_a_source };
   using Givers = std::map<ServerId, std::shared_ptr<Progress>>;
@@ -79,7 +83,7 @@ class SnapshotHandover {
   // Returns the heirs that have failed, and whose fault that was.
   std::map<ServerId, Fault> order_copies(const std::map<ServerId, pb::SnapshotTask>& batches);
   void note_heirs(const Heirs& heirs);
-  void finish(Progress& progress, Handover verdict);
+  void finish(Progress& progress, const PoolView& view, Handover verdict);
 
   const PoolAccess pool_;
   SnapshotSurvey& survey_;

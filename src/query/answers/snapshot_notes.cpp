@@ -50,8 +50,8 @@ std::vector<Stretch> skipped_stretches(const pb::ClusterConfig& config) {
 }
 
 // Rising.
-std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
-  const Step end = std::min(Step{noted_end(*view.config, run)}, end_of_snapshots(view, run));
+std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run, std::optional<Step> limit = {}) {
+  const Step end = std::min(Step{noted_end(*view.config, run)}, limit ? *limit : end_of_snapshots(view, run));
   std::vector<Step> steps;
   for (const SnapshotSteps& each : snapshot_periods(run)) {
     for (Step step = first_due_from(run, each.first.value); step < std::min(each.end, end);
@@ -261,8 +261,8 @@ bool is_scheduled_before(const pb::Run& run, Step step, Step end) {
   return step.value >= run.first_step() && (is_of_this_period || step.value < start_of_period(run)) && step < end;
 }
 
-std::vector<Step> written_steps(const PoolView& view, const pb::Run& run) {
-  std::vector<Step> steps = steps_dealt_with(view, run);
+std::vector<Step> written_steps(const PoolView& view, const pb::Run& run, std::optional<Step> end) {
+  std::vector<Step> steps = steps_dealt_with(view, run, end);
   for (const Stretch& skipped : skipped_stretches(*view.config)) {
     if (skipped.run != run.id()) continue;
     std::erase_if(steps, [&](Step step) { return skipped.first <= step && step <= skipped.last; });

@@ -68,8 +68,8 @@ bool is_pending(const PoolView& view, const pb::Run& run);
 bool was_scheduled(const PoolView& view, const pb::Run& run, Step step);
 // The same, if `end` is the earlier of the step that is due next and `end_of_snapshots`.
 bool is_scheduled_before(const pb::Run& run, Step step, Step end);
-// The steps whose snapshots the run has written, under any of its periods.
-std::vector<Step> written_steps(const PoolView& view, const pb::Run& run);
+// The steps whose snapshots the run has written, under any of its periods, before `end` or `end_of_snapshots`.
+std::vector<Step> written_steps(const PoolView& view, const pb::Run& run, std::optional<Step> end = {});
 // The steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
 std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& whole);
 

@@ -30,17 +30,6 @@ uint64_t seal_of(const fs::path& file, pb::SnapshotReceipt receipt) {
   return checksum((file.parent_path().filename() / file.filename()).string() + receipt.SerializeAsString());
 }
 
-void store_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
-  receipt.set_seal(seal_of(file, receipt));
-  const fs::path path = receipt_path(file);
-  const Bytes bytes = receipt.SerializeAsString();
-  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
-  const bool is_written = descriptor >= 0 && ::write(descriptor, bytes.data(), bytes.size()) == std::ssize(bytes) &&
-                          ::fsync(descriptor) == 0;
-  if (descriptor >= 0) ::close(descriptor);
-  if (!is_written) throw DiskError("cannot write {}", path.string());
-}
-
 uint64_t checksum_of(const OpenFile& file) {
   ByteWriter pieces;
   for (uint64_t at = 0; at < file.size(); at += kSnapshotPieceBytes) {
@@ -256,9 +245,21 @@ void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt) {
   for (const uint8_t type : particles.type) ++receipt.mutable_type_counts()->at(type);
 }
 
-void write_receipt(const fs::path& file, const pb::SnapshotReceipt& receipt) {
+void store_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
+  receipt.set_seal(seal_of(file, receipt));
+  const fs::path path = receipt_path(file);
+  const Bytes bytes = receipt.SerializeAsString();
+  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  const bool is_written = descriptor >= 0 && ::write(descriptor, bytes.data(), bytes.size()) == std::ssize(bytes) &&
+                          ::fsync(descriptor) == 0;
+  if (descriptor >= 0) ::close(descriptor);
+  if (!is_written) throw DiskError("cannot write {}", path.string());
+}
+
+void write_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
   remove_with_receipt(file);  // A copy of the folder may share either of them by a hard link.
-  store_receipt(file, receipt);
+  receipt.set_file_bytes(0);
+  store_receipt(file, std::move(receipt));
 }
 
 void seal_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {

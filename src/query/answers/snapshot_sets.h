@@ -47,8 +47,11 @@ void check_snapshot_task(const pb::SnapshotTask& task, const pb::StepMap& map);
 pb::SnapshotReceipt begin_receipt(const pb::SnapshotTask& task, uint32_t number, const pb::Tally& commit);
 void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt);
 
-// Removes any file of that name, and durably stores the receipt for the next one. Throws DiskError.
-void write_receipt(const std::filesystem::path& file, const pb::SnapshotReceipt& receipt);
+// Removes any file of that name, and durably stores the receipt for the next one, marked as unfinished. Only a finished
+// receipt without its file means that the owner has taken that away. Throws DiskError.
+void write_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
+// Stores a receipt as it is, for a file that is in place. Throws DiskError.
+void store_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
 // Adds the size and the checksum of the finished file to its receipt. Throws DiskError.
 void seal_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
 // A file's checksum is made from those of its pieces, which have this size but for the last.

@@ -162,7 +162,10 @@ std::map<Step, SnapshotVerdict> judge_snapshots(const PoolView& view, const Snap
     for (const auto& entry : noted.runs.at(view.selected)) confirmed.insert(entry.first);
   }
   if (exists && !is_note_false(view, run)) {
-    for (const Step step : written_steps(view, run)) confirmed.insert(step);
+    // After an upgrade, only its schedule says which snapshots of a hidden run the silent servers may have.
+    const bool may_be_unseen = !noted.is_complete && !listing.silent.empty();
+    const Step limit = may_be_unseen ? history_of(view.histories, run.id()).end() : end_of_snapshots(view, run);
+    for (const Step step : written_steps(view, run, limit)) confirmed.insert(step);
   }
   std::set<Step> steps = confirmed;
   for (const auto& entry : listing.files) steps.insert(entry.first);
@@ -225,14 +228,18 @@ std::map<Step, SnapshotVerdict> judge_lineage(const PoolView& view, const Snapsh
 }
 
 Places places_of(const pb::ClusterConfig& config, const std::function<bool(const pb::MemberEntry&)>& counts) {
-  std::set<std::string_view> labs;
+  std::set<std::string_view> labs, machines;
   for (const pb::MemberEntry& member : config.members()) {
-    if (!member.server().is_guest() && counts(member)) labs.insert(member.server().lab());
+    if (member.server().is_guest() || !counts(member)) continue;
+    labs.insert(member.server().lab());
+    machines.insert(member.server().machine());
   }
   Places places;
   for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
-    if (counts(member)) places[server_id(server.name())] = labs.size() > 1 ? server.lab() : server.machine();
+    if (!counts(member)) continue;
+    const std::string& lab = labs.size() > 1 ? server.lab() : server.machine();
+    places[server_id(server.name())] = {lab, machines.size() > 1 ? server.machine() : lab};
   }
   return places;
 }
@@ -244,27 +251,33 @@ Places places_of_members(const pb::ClusterConfig& config) {
 Places machines_of_members(const pb::ClusterConfig& config) {
   Places machines;
   for (const pb::MemberEntry& member : config.members())
-    machines[server_id(member.server().name())] = member.server().machine();
+    machines[server_id(member.server().name())] = {member.server().machine(), member.server().machine()};
   return machines;
 }
 
+size_t count_labs(const Places& places) {
+  std::set<std::string_view> labs;
+  for (const auto& [server, place] : places) labs.insert(place.lab);
+  return labs.size();
+}
+
 size_t count_places(const Places& places) {
-  std::set<std::string_view> different;
-  for (const auto& [server, place] : places) different.insert(place);
-  return different.size();
+  std::set<std::string_view> machines;
+  for (const auto& [server, place] : places) machines.insert(place.machine);
+  return std::min(count_labs(places), machines.size());
 }
 
 std::vector<ListedFile> files_in_one_place(std::span<const ListedFile> files, const Places& places) {
   const std::vector<ListedFile> copies = copies_that_count(files);
-  std::map<std::string, std::pair<const ListedFile*, std::set<std::string_view>>> by_name;
+  std::map<std::string, std::pair<const ListedFile*, Places>> by_name;
   for (const ListedFile& copy : copies) {
     auto& [last, its_places] = by_name[copy.name()];
     last = &copy;
-    its_places.insert(places.contains(copy.server()) ? places.at(copy.server()) : "");
+    its_places[copy.server()] = places.contains(copy.server()) ? places.at(copy.server()) : CopyPlace();
   }
   std::vector<ListedFile> found;
   for (const auto& [name, file] : by_name) {
-    if (file.second.size() < 2) found.push_back(*file.first);
+    if (count_places(file.second) < 2) found.push_back(*file.first);
   }
   return found;
 }

@@ -37,11 +37,19 @@ bool is_stale_receipt(const ListedFile& left, std::span<const ListedFile> files,
 // Whether the selected run still writes its snapshot of that step, if that is due or lost.
 bool is_still_written(const PoolView& view, Step step);
 
-// Two copies are safe from one outage if their servers have different places: labs, or machines if there is one lab.
-using Places = std::map<ServerId, std::string_view>;
+// Two copies are safe from one outage if their servers differ in both lab and machine. Where the pool has only one lab
+// or only one machine, the other name stands in for it.
+struct CopyPlace {
+  std::string lab;
+  std::string machine;
+  bool is_apart_from(const CopyPlace& other) const { return lab != other.lab && machine != other.machine; }
+};
+using Places = std::map<ServerId, CopyPlace>;
 Places places_of(const pb::ClusterConfig& config, const std::function<bool(const pb::MemberEntry&)>& counts);
 Places places_of_members(const pb::ClusterConfig& config);
 Places machines_of_members(const pb::ClusterConfig& config);
+size_t count_labs(const Places& places);
+// The fewer of their labs and their machines. It is over 1 just if two of them are apart.
 size_t count_places(const Places& places);
 // Of the files that are listed for one step, one copy of each that counts and is in only one of these places.
 std::vector<ListedFile> files_in_one_place(std::span<const ListedFile> files, const Places& places);

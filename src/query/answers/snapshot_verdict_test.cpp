@@ -198,6 +198,33 @@ TEST(SnapshotVerdict, ALossThatADeletionHasOvertakenIsFinal) {
   EXPECT_EQ(scene.alerts(), 0U);
 }
 
+TEST(SnapshotVerdict, TwoLabsOnOneMachineHaveOneCopy) {
+  Scene scene(State::deleted);
+  scene.config->mutable_members(1)->mutable_server()->set_machine("a");
+  EXPECT_TRUE(scene.look()->is_short_of_copies);
+  EXPECT_EQ(scene.look()->files_to_copy.size(), 1U);
+  scene.add_file("c", 0);
+  EXPECT_FALSE(scene.look()->is_short_of_copies);
+}
+
+TEST(SnapshotVerdict, APoolOnOneMachineStillUsesTwoLabs) {
+  Scene scene(State::deleted);
+  for (pb::MemberEntry& member : *scene.config->mutable_members()) member.mutable_server()->set_machine("a");
+  EXPECT_TRUE(scene.look()->files_to_copy.empty());
+  scene.empty("b");
+  EXPECT_TRUE(scene.look()->is_short_of_copies);
+}
+
+TEST(SnapshotVerdict, AReplacedRunsSnapshotIsMissedThoughAnUpgradeHasSeenNoneOfItsFiles) {
+  Scene scene(State::replaced);
+  scene.noted = {.is_complete = false};
+  scene.silence("abcd");
+  const std::optional<SnapshotVerdict> verdict = scene.look();
+  ASSERT_TRUE(verdict);
+  EXPECT_TRUE(verdict->may_need_a_silent_server);
+  EXPECT_FALSE(verdict->can_be_written_again);
+}
+
 TEST(SnapshotVerdict, TakingOneFileAwayExcusesNoLossOfTheOthers) {
   Scene scene(State::deleted);
   scene.take_away_from("ab");

@@ -150,8 +150,9 @@ class Tracker {
       if (!outcome.has_merged) {
         const auto around = std::ranges::find_if(
             heavier, [&](size_t other) { return group && is_embedded(index, group->system, other); });
-        outcome = {group, around != heavier.end() ? *around
-                                                  : host_of(heavier, group ? group->place.middle : track.core.middle)};
+        outcome = {group, around != heavier.end()
+                              ? *around
+                              : host_of(index, heavier, group ? group->place.middle : track.core.middle)};
         if (group) offer.satellites.emplace(index, &group->system);
       }
       if (!outcome.heir) continue;
@@ -261,11 +262,19 @@ class Tracker {
     return std::nullopt;
   }
 
-  std::optional<size_t> host_of(std::span<const size_t> heavier, const Phase& place) const {
+  // Only a lighter system's debris is offered. What never held most of its mass, like a disc in an external halo, is no
+  // debris of a smaller system that passes it, though a patch of it may move with that.
+  bool may_offer(size_t index, const Phase& place, size_t other) const {
+    const Origin& origin = origins_[index];
+    return 2 * origin.bound_mass > origin.source_mass || origin.source_mass <= origins_[other].source_mass ||
+           is_bound_to(place, other);
+  }
+
+  std::optional<size_t> host_of(size_t index, std::span<const size_t> heavier, const Phase& place) const {
     std::optional<size_t> deepest, strongest;
     double greatest_depth = 0, greatest_tide = 0;
     for (const size_t other : heavier) {
-      if (origins_[other].bound_mass == 0) continue;
+      if (origins_[other].bound_mass == 0 || !may_offer(index, place, other)) continue;
       const double apart = softened_distance(place.position, other);
       const double depth = depth_at(place.position, other), tide = depth / (apart * apart);
       if (depth > greatest_depth) std::tie(greatest_depth, deepest) = std::pair(depth, other);

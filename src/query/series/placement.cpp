@@ -82,14 +82,23 @@ std::vector<ServerId> ranking(const pb::ClusterConfig& config, const State& stat
       by_hash[checksum(series_id_text(state.id()) + member.server().name())] = &member.server();
   }
   std::map<std::pair<bool, std::string>, size_t> of_lab;
-  std::multimap<std::pair<bool, size_t>, ServerId> by_place;
+  std::multimap<std::pair<bool, size_t>, const pb::Server*> by_place;
   for (const auto& [hash, server] : by_hash) {
     const ServerId id = server_id(server->name());
     const bool is_full = std::ranges::count(state.without_room(), id) > 0;
-    by_place.emplace(std::pair(is_full, of_lab[{is_full, server->lab()}]++), id);
+    by_place.emplace(std::pair(is_full, of_lab[{is_full, server->lab()}]++), server);
   }
   std::vector<ServerId> servers;
-  for (const auto& [place, server] : by_place) servers.push_back(server);
+  for (const auto& [place, server] : by_place) servers.push_back(server_id(server->name()));
+  // Two servers on one machine are not two copies.
+  const auto second = std::ranges::find_if(by_place, [&](const auto& entry) {
+    const auto& [place, first] = *by_place.begin();
+    return entry.first.first == place.first && entry.second->machine() != first->machine();
+  });
+  if (second != by_place.end()) {
+    const auto at = servers.begin() + std::distance(by_place.begin(), second);
+    std::rotate(servers.begin() + 1, at, at + 1);
+  }
   return servers;
 }
 

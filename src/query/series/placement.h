@@ -16,7 +16,7 @@ struct SeriesOrder {
 };
 
 // The servers that may keep the series, in the order in which they are asked to. It goes by a hash, and the first ones
-// are in different labs. Guests, barred servers and departing ones are left out.
+// are in different labs and on two machines. Guests, barred servers and departing ones are left out.
 std::vector<ServerId> ranking(const pb::ClusterConfig& config, const pb::SeriesState& state);
 // Whether its run has been replaced. The series then rests, in case the run is brought back.
 bool is_dormant(const pb::ClusterConfig& config, const pb::SeriesDefinition& series);
