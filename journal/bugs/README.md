@@ -429,6 +429,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The mark of false energies hid a doubt about later steps](closed/false-energies-hid-a-doubt.md)
 - [The `groups` of a branch began with the first step of a later ancestor](closed/groups-began-with-a-strangers-step.md)
 - [`shape` called a shell converged while it shrank to a needle](closed/collapsing-shells-were-called-converged.md)
+- [Narrow shells of a smooth disc never converged](closed/narrow-shells-never-converged.md)
 - [`groups`, `bound` and `follow=group` missed the nucleus of a large system](closed/sampled-systems-missed-their-nucleus.md)
 - [A resting disc had a velocity, a patch for its bound mass, and satellites](closed/resting-discs-moved.md)
 - [Galaxies were guessed from the bits of IDs](closed/galaxies-were-guessed-from-ids.md)

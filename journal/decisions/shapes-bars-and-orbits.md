@@ -13,6 +13,7 @@ None of them needed a new message between servers.
 
 The sums are reproducible, and the axes come from Jacobi's rotations, which need only square roots. So every pool goes through the same rounds.
 A shell settles when a round changes it by under 3e-4, or by less than two of its particles would. Without the second rule, a small shell could swap a few particles back and forth for ever.
+Its short axes must also keep their own lengths [as far as the noise allows](../bugs/closed/narrow-shells-never-converged.md), or a fit that shrinks toward a needle would pass.
 
 ## Pattern speeds
 

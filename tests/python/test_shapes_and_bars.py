@@ -93,6 +93,16 @@ def test_a_converged_shell_holds_its_count_wherever_its_centre_is(kind: int, mid
     assert checked > 0
 
 
+def test_narrow_shells_of_a_round_disc_converge(tmp_path: Path) -> None:
+    """Each round gives such a shell many other particles, so its thickness never stands quite still."""
+    disc = "galaxy:n=2e5,version=5,seed=3"
+    with Pool(tmp_path / "run", "--ic", disc, "--steps", 0, "--stay", "--servers", 2) as pool:
+        pool.wait_for_step(0)
+        shape = run_of(pool).shape((0, 0, 0), rmin=2, rmax=16, bins=32, types=[2])
+    assert shape.converged.mean() > 0.5
+    assert np.median(shape.axis_ratios[:, 0]) > 0.9
+
+
 def test_the_speed_of_a_bar_is_not_that_of_its_particles(pool: Any) -> None:
     run = run_of(pool)
     found = run.pattern_speed((0, 0, 0), 3, velocity=MOTION)

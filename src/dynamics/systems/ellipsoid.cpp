@@ -28,6 +28,19 @@ void rotate(Matrix& moments, Matrix& axes, int p, int q) {
 double Ellipsoid::length(int k) const { return std::max(lengths[k], kThinnest); }
 
 double Ellipsoid::difference_from(const Ellipsoid& other) const {
+  const auto element = [](const Ellipsoid& of, int i, int j) {
+    double sum = 0;
+    for (int k = 0; k < 3; ++k) sum += of.lengths[k] * of.axes[k][i] * of.axes[k][j];
+    return sum;
+  };
+  double greatest = 0;
+  for (int i = 0; i < 3; ++i) {
+    for (int j = 0; j <= i; ++j) greatest = std::max(greatest, std::abs(element(*this, i, j) - element(other, i, j)));
+  }
+  return greatest;
+}
+
+double Ellipsoid::strain_from(const Ellipsoid& other) const {
   Matrix stretched{};  // Its semi-axes, in the frame in which the other is the unit sphere.
   for (int k = 0; k < 3; ++k) {
     for (int i = 0; i < 3; ++i) {

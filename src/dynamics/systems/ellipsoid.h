@@ -16,9 +16,12 @@ struct Ellipsoid {
 
   // The same, but never 0, since a sheet of no thickness cannot be stretched into a sphere.
   double length(int k) const;
-  // About the greatest share by which its radius differs from the other's, in any direction. So a thin one must match
-  // in its thickness too, and turning a round one, or turning a disc about its pole, is no change.
+  // The greatest change of an element of its tensor, in which the long axis counts as 1. So turning a round one, or
+  // turning a disc about its pole, is no change.
   double difference_from(const Ellipsoid& other) const;
+  // About the greatest share by which its radius differs from the other's, in any direction. So a thin one must match
+  // in its thickness too.
+  double strain_from(const Ellipsoid& other) const;
 };
 
 // The tensor must be symmetric, and have a positive trace.

@@ -69,11 +69,24 @@ class Shell {
       return;
     }
     const Ellipsoid last = std::exchange(ellipsoid_, ellipsoid_of(moments));
-    if (ellipsoid_.difference_from(last) < std::max(kSettled, kParticlesThatWaver / static_cast<double>(count_)))
-      stage_ = Stage::settled;
+    if (has_settled_since(last)) stage_ = Stage::settled;
   }
 
  private:
+  // The ratios and axes must stand still. But so do those of a fit that shrinks toward a needle, so the short axes must
+  // also keep their own lengths, as far as the noise allows.
+  bool has_settled_since(const Ellipsoid& last) const {
+    const double limit = std::max(kSettled, kParticlesThatWaver / static_cast<double>(count_));
+    return ellipsoid_.difference_from(last) < limit && ellipsoid_.strain_from(last) < std::max(limit, lasting_strain());
+  }
+
+  // A strain swaps the share strain / width of the particles, or at most all, and their shot noise is the next round's
+  // strain. This is the one that so renews itself for ever.
+  double lasting_strain() const {
+    const double count = static_cast<double>(count_), width = 1 - inner_ / outer_;
+    return std::min(1 / (count * width), 1 / std::sqrt(count));
+  }
+
   Matrix in_run_axes(const Cells& sums) const {
     Matrix moments{};
     for (int k = 0; k < 3; ++k) {
