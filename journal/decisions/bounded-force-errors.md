@@ -40,7 +40,7 @@ Each part was also varied by itself, on the first 79 inputs and about nearby val
 | Weights for flat cells and buckets | About what the same work buys through the tolerance, so they went |
 | No allowance for pulls that cancel | 5% less work, and the worst 99% rises from 0.58 to 0.83 |
 
-**The margin is thin in such lattices.** After the constants were chosen, we searched 40 more sets of clumps that are about as far apart as their softening. None missed, but a lattice with 26 particles in each clump had 0.97 of the median's limit, and the next 0.87.
+**The margin is thin in such lattices.** After the constants were chosen, we searched 40 more sets of clumps that are about as far apart as their softening. None missed, but a lattice with 26 particles in each clump had 0.97 of the median's limit, and the next 0.87. A tester then found that [a stretched one misses](../bugs/open/stretched-lattice-misses-the-median.md).
 A core of 0.5 in place of 0.63 lowers that to 0.80. It costs nothing in the merger and a sixth in those inputs. With an octupole share of 0.3 as well, it is 0.74, for 9% more work in the merger. Neither is in the product, since the survey has not been repeated with them.
 
 **The drawn scenes are a weaker test than the hard inputs.** Release 0.8 meets the limits in the first 100 of the survey's 304, with at most 0.72 for a force. With an earlier form of the generator, its forces missed in one of 160, and its potentials in three. So the tests also hold the scenes that are known to be hard.

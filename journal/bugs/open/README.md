@@ -52,6 +52,7 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [`submit` refuses runs that release 0.5 computed on the same disks](submit-refuses-runs-that-fitted.md)
 - [Thousands of waiting runs overload the leader (open)](thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when hundreds enrol under a small run (open)](too-many-peers-in-a-mass-enrolment.md)
+- [A stretched lattice of tiny clumps misses the median of `--accuracy` (open)](stretched-lattice-misses-the-median.md)
 - [A group that has merged or dissolved can come back (open)](groups-come-back.md)
 - [A satellite without a label is missed unless it is a peak of density (open)](satellites-without-a-peak.md)
 - [Systems that overlap and have no labels are divided roughly (open)](overlapping-systems-without-labels.md)
