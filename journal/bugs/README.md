@@ -304,6 +304,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [An idle pool whose leader kept restarting never copied an absent server's snapshots](closed/idle-leader-forgot-an-absence.md)
 - [A kill during a repair made a later loss pass for a taking away](closed/kill-in-a-repair-hid-a-loss.md)
 - [Two labs on one machine counted as two copies of a snapshot](closed/two-labs-on-one-machine-were-two-copies.md)
 - [A removal went by an old verdict, and took the last copies of snapshots](closed/removal-trusted-an-old-verdict.md)

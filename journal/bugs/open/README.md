@@ -14,6 +14,7 @@ The [known issues](../../../README.md#known-issues) say what each means for a us
 - [A small disk that is full already is not emptied (open)](full-small-disk-is-not-emptied.md)
 - [A deleted run's snapshot cannot be written again (open)](deleted-runs-snapshot-is-not-written-again.md)
 - [A heavy satellite can take a patch of a disc in a rigid halo (open)](satellite-takes-a-patch.md)
+- [The status calls a repair finished while new disks lack the old digests (open)](status-omits-missing-digests.md)
 - [Readers on old steps fill the fast servers' disks, which then rest (open)](readers-fill-the-fast-disks.md)
 - [The digest is not cryptographic (open)](digest-is-not-cryptographic.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](false-steps-outlast-a-revocation.md)

@@ -13,6 +13,7 @@ namespace {
 
 // A time that is further ahead of the pool's clock is forged, or from before that clock started again.
 constexpr uint64_t kClockSlackMs = 60'000;
+constexpr uint64_t kReadingsInAnAbsence = 12;
 // One listing takes a round trip, however many runs it is about. This many runs or files take a server under a second.
 constexpr size_t kRunsOfAListing = 256, kFilesOfAListing = 8192;
 
@@ -114,7 +115,12 @@ bool SnapshotSurvey::commit(const SnapshotCatalogue& noted, const SnapshotCatalo
   // A pool that has never had a snapshot needs no catalogue.
   const bool is_overdue =
       !has_note(*view->config, kSnapshotCatalogueNote) && has_note(*view->config, kNextSnapshotNote);
-  if (found != noted || is_overdue) {
+  // The pool's clock is stored only with a change, so a leader that starts again would forget how long it has waited.
+  const auto is_awaited = [&](const auto& entry) { return !long_absent_.contains(entry.first); };
+  const std::chrono::seconds between_readings(caps.seconds_of_a_long_absence / kReadingsInAnAbsence);
+  const bool is_clock_due = std::ranges::any_of(found.silent_since_ms, is_awaited) &&
+                            pool_.watch.now() - view->config_received >= between_readings;
+  if (found != noted || is_overdue || is_clock_due) {
     if (SnapshotCatalogue::noted_in(*view->config) != noted) return false;
     commit_note(pool_, kSnapshotCatalogueNote, found.note());
   }
