@@ -935,3 +935,12 @@ The mark has since been removed from the page's test, as the review asked.
 Two tests in `snapshot_handover_test.cpp` follow that interface. Each place has its former name as both, and the cases and results are the same.
 
 Review: pending
+
+## The simulator destroyed the journals of a majority
+
+Seed 1894 failed at 75f50505, with a pool of three that waited for `trust-disks`. The server s0 had been given an empty disk, which then stayed full for seconds. It caught up at 13.199 s, and lost its power 9 ms later, before it had stored a whole journal. The referee counted it as repaired, and let s2's disk be emptied while s0 was still down.
+So two of three journals were empty, which the storm must never cause, and the pool waited as it should.
+
+The referee already counts a newcomer as without a journal if it loses power that early, but it learnt of that only at the next start. It now applies that rule to a damaged server too, and while such a server is down. No check, limit or seed has changed.
+
+Review: pending

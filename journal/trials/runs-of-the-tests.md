@@ -102,3 +102,5 @@ The full tests of 651ca1ac failed in five places. Four were not chance, and show
 | `test_a_long_day_has_a_second_run_and_a_series_and_reports_what_servers_hold` | A race in the benchmark: its recorder asked for the default run, which was still the second one | The recorder names its run |
 
 We ended the run at 0499b004 unfinished, after eleven minutes without a failure. A review had called seven of its changes to tests looser, so it could not land.
+
+The full tests of 75f50505 failed in two seeds of the simulator, and nowhere else. Seed 42 of `--small-caps` found [a real bug](../bugs/closed/idle-leader-forgot-an-absence.md). In seed 1894, the storm had destroyed the journals of a majority, by [a gap in the referee](../changed-tests.md#the-simulator-destroyed-the-journals-of-a-majority).

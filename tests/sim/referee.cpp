@@ -323,6 +323,10 @@ bool Referee::may_damage(const HostSet& servers) {
   // Every majority must keep a whole journal.
   HostSet uninformed = all;
   uninformed.insert(without_journal_.begin(), without_journal_.end());
+  for (const Host& host : world_.hosts) {
+    // Only its next start will tell.
+    if (!host.up() && host.has_lost_power && !has_stored_journal_.contains(host.id)) uninformed.insert(host.id);
+  }
   for (const HostSet& members : memberships(*config_)) {
     if (2 * overlap(uninformed, members) > members.size()) return false;
   }
@@ -357,7 +361,10 @@ std::shared_ptr<void> Referee::forbid_damage() {
 
 void Referee::note_damage(const HostSet& servers, bool in_secret) {
   promises_apply_ = promises_apply_ && may_damage(servers);
-  for (const ServerId id : servers) damaged_[id] = {shown()};
+  for (const ServerId id : servers) {
+    damaged_[id] = {shown()};
+    has_stored_journal_.erase(id);
+  }
   if (inspect_disks_) storage_.note_damage(disks_without(damaged()), in_secret);
   ever_damaged_ = true;
 }
