@@ -934,7 +934,8 @@ The mark has since been removed from the page's test, as the review asked.
 
 Two tests in `snapshot_handover_test.cpp` follow that interface. Each place has its former name as both, and the cases and results are the same.
 
-Review: pending
+**As strict.** The files, the places and the expected counts are the same. The set that had to be just `b` must now count as one place, with server 2 in the lab `b`, and a new test of receipts stands beside them.
+The change shares faba5aaa with the product's code, against the rule, but the old tests would not compile with the new interface. This verdict is by a model that did not write the change, and it ran nothing.
 
 ## The simulator destroyed the journals of a majority
 
@@ -943,4 +944,17 @@ So two of three journals were empty, which the storm must never cause, and the p
 
 The referee already counts a newcomer as without a journal if it loses power that early, but it learnt of that only at the next start. It now applies that rule to a damaged server too, and while such a server is down. No check, limit or seed has changed.
 
-Review: pending
+**Looser, in a narrow window** (fe24ab84), though the old referee was wrong. The log bears out the explanation. The server s0 also got a backup at 5.812 s, but knew no member when it started, so that disk was empty too. It was down from 13.209 s to 22.645 s and then reported a damaged journal, and s2 was emptied at 20.809 s.
+
+The new rule excludes more than that case, because it guesses where the old one waited for the report of a damaged journal.
+
+- A server that is down counts as without a journal even if its journal is whole, until it has seen more than six steps since it caught up. It need only have lost power at any time, which a restored disk always has. The storm then withholds a second loss that the promises cover. A reckless seed still strikes, but now waives the promises.
+- `note_damage` makes a newcomer of every damaged server, also of one whose old disk has a whole journal. If a power cut then destroyed that journal, it would be a bug, and the referee would now shield the pool from it.
+
+It would be as strict with two changes. `may_damage` should count a server that is down only if its durable disk really has no whole journal. A damaged server should become a newcomer only if the damage has left it without one. This verdict is by a model that did not write the change, and it ran nothing.
+
+## The counts of pins have two more chores
+
+`pin_counts` now also counts `visits` and `losses`. The five older chores, the sizes and the limit on growth are the same.
+
+**Stricter.** Two more chores must meet the same limit. The other changes from 75f50505 to fe24ab84 that have no entry only add tests, two of them as known issues. This verdict is by a model that did not write the change, and it ran nothing.
