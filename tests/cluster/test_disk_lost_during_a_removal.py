@@ -14,7 +14,7 @@ def test_a_removal_makes_the_copies_again_that_a_new_disk_has_lost(tmp_path):
         write_snapshot(labs, 15000)
         labs.operate("delete", "a")
         labs.operate("submit", "--ic", "plummer:n=15000", "--name", "c", "--steps", 15)
-        wait_for_step(labs, 10, "c")
+        wait_for_step(labs, 15, "c")
         leader = status_of(labs)["leader"]
         file, leaver = next((file, name) for file, copies in holders(labs).items() for name in copies if name != leader)
 
