@@ -958,3 +958,9 @@ It would be as strict with two changes. `may_damage` should count a server that 
 `pin_counts` now also counts `visits` and `losses`. The five older chores, the sizes and the limit on growth are the same.
 
 **Stricter.** Two more chores must meet the same limit. The other changes from 75f50505 to fe24ab84 that have no entry only add tests, two of them as known issues. This verdict is by a model that did not write the change, and it ran nothing.
+
+## The referee now reads those journals
+
+The rule for journals has the two changes that its review asked for, and its looser form never reached the main branch. A server that is down counts only if its durable disk has no whole journal. A damaged server becomes a newcomer only if it first starts without one.
+
+Review: pending

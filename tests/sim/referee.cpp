@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cluster/consensus/caps.h"
+#include "cluster/consensus/metadata_log.h"
+#include "cluster/log_rules.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -31,6 +33,12 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
                      [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
 }
 
+bool has_whole_journal(const Host& host) {
+  MemoryDisk disk = host.disk.durable();
+  const MetadataLog::State state = MetadataLog::read_state(disk, log_rules());
+  return !state.incomplete && state.config->members_size() > 0;
+}
+
 // The leader begins replays of its own. One that has just ended can be told only by its name.
 bool is_leaders_replay(const pb::Run& run) {
   return run.hidden() && run.name().find(" (replay of step ") != std::string::npos;
@@ -53,7 +61,8 @@ Referee::Referee(World& world, const Options& options)
     storage().note_end_of_wait(host.id);
     Seen& seen = seen_[host.id] = {};
     for (const RunRecord& run : runs_) seen.owed[run.id()] = run.has_started() ? run.end() : 0;
-    if (damaged_.contains(host.id)) damaged_.at(host.id).restarted = true;
+    const bool follows_damage = damaged_.contains(host.id) && !std::exchange(damaged_.at(host.id).restarted, true);
+    if (follows_damage && !has_whole_journal(host)) has_stored_journal_.erase(host.id);
   };
   // A new epoch mends almost anything, and would hide a bug whose only symptom is an error.
   world_.on_event = [this](Host& host, std::string_view event) {
@@ -324,8 +333,8 @@ bool Referee::may_damage(const HostSet& servers) {
   HostSet uninformed = all;
   uninformed.insert(without_journal_.begin(), without_journal_.end());
   for (const Host& host : world_.hosts) {
-    // Only its next start will tell.
-    if (!host.up() && host.has_lost_power && !has_stored_journal_.contains(host.id)) uninformed.insert(host.id);
+    if (!host.up() && host.has_lost_power && !has_stored_journal_.contains(host.id) && !has_whole_journal(host))
+      uninformed.insert(host.id);
   }
   for (const HostSet& members : memberships(*config_)) {
     if (2 * overlap(uninformed, members) > members.size()) return false;
@@ -361,10 +370,7 @@ std::shared_ptr<void> Referee::forbid_damage() {
 
 void Referee::note_damage(const HostSet& servers, bool in_secret) {
   promises_apply_ = promises_apply_ && may_damage(servers);
-  for (const ServerId id : servers) {
-    damaged_[id] = {shown()};
-    has_stored_journal_.erase(id);
-  }
+  for (const ServerId id : servers) damaged_[id] = {shown()};
   if (inspect_disks_) storage_.note_damage(disks_without(damaged()), in_secret);
   ever_damaged_ = true;
 }

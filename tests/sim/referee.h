@@ -93,7 +93,7 @@ class Referee {
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
   // A newcomer that loses power before it has first stored a whole journal comes back as if its disk were empty.
-  // So does one that ends in any way before it has first caught up. After damage, a server is a newcomer again.
+  // So does one that ends in any way before it has first caught up. Damage to its journal makes it one again.
   HostSet has_ever_caught_up_, has_stored_journal_, without_journal_;
   std::vector<const Host*> leaving_;
   std::weak_ptr<void> vouching_;
