@@ -968,3 +968,5 @@ The rule for journals has the two changes that its review asked for, and its loo
 The earlier review missed one path. A damaged server that starts without a whole journal is now a newcomer. If it reports a damaged journal and has ever lost power, it enters `without_journal_`, and stays there until it has seen more than six steps since it caught up. `may_damage` counts that set without reading any disk. So the server still counts after it has stored a whole journal, where the old referee could already count it as repaired. The storm then withholds a second loss that the promises cover, just after a repair, and a reckless seed waives the promises.
 
 It would be as strict, and so justified, if `may_damage` counted a server in `without_journal_` only while `has_whole_journal` is false for it. This verdict is by a model that did not write the change, and it ran nothing.
+
+That last change has been made too: a server counts only while its durable disk has no whole journal. Neither looser form reached the main branch.

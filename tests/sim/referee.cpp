@@ -331,10 +331,9 @@ bool Referee::may_damage(const HostSet& servers) {
 
   // Every majority must keep a whole journal.
   HostSet uninformed = all;
-  uninformed.insert(without_journal_.begin(), without_journal_.end());
   for (const Host& host : world_.hosts) {
-    if (!host.up() && host.has_lost_power && !has_stored_journal_.contains(host.id) && !has_whole_journal(host))
-      uninformed.insert(host.id);
+    const bool is_cut_early = !host.up() && host.has_lost_power && !has_stored_journal_.contains(host.id);
+    if ((is_cut_early || without_journal_.contains(host.id)) && !has_whole_journal(host)) uninformed.insert(host.id);
   }
   for (const HostSet& members : memberships(*config_)) {
     if (2 * overlap(uninformed, members) > members.size()) return false;
