@@ -104,3 +104,5 @@ The full tests of 651ca1ac failed in five places. Four were not chance, and show
 We ended the run at 0499b004 unfinished, after eleven minutes without a failure. A review had called seven of its changes to tests looser, so it could not land.
 
 The full tests of 75f50505 failed in two seeds of the simulator, and nowhere else. Seed 42 of `--small-caps` found [a real bug](../bugs/closed/idle-leader-forgot-an-absence.md). In seed 1894, the storm had destroyed the journals of a majority, by [a gap in the referee](../changed-tests.md#the-simulator-destroyed-the-journals-of-a-majority).
+
+The full tests of 1f3f832d failed in one new test, which [could not always stage its case](../changed-tests.md#a-test-of-leftover-parts-could-not-always-stage-its-case). Its cause matters for speed too: after a restart on a crowded machine, two of six servers can hold all slices of the first step.

@@ -157,21 +157,21 @@ def test_a_run_ends_without_the_parts_of_an_interrupted_writing(tmp_path):
     def run(folder, *flags):
         driftwell("run", "--dir", tmp_path / folder, "--threads", 1, "--balance", "fixed", *flags)
 
-    run("run", "--ic", f"plummer:n={COUNT}", "--steps", 1, "--snapshot-every", 2, "--servers", 6)
+    run("run", "--ic", f"plummer:n={COUNT}", "--steps", 1, "--snapshot-every", 8, "--servers", 6)
     shutil.copytree(tmp_path / "run", tmp_path / "saved", symlinks=True)
-    run("run", "--steps", 2)
+    run("run", "--steps", 8)  # In the first steps after a start, as few as two servers may have slices.
     (tmp_path / "run").rename(tmp_path / "ahead")
     (tmp_path / "saved").rename(tmp_path / "run")
     folder = next((tmp_path / "run/snapshots").glob("run-*"))
-    part = max((tmp_path / "ahead/snapshots" / folder.name).glob("snapshot_000002.[2-9].hdf5"))
+    part = max((tmp_path / "ahead/snapshots" / folder.name).glob("snapshot_000008.[2-9].hdf5"))
     for path in part, receipt_of(part):
         shutil.copy(path, folder)
-    run("run", "--steps", 2, "--servers", 2)
+    run("run", "--steps", 8, "--servers", 2)
     rows = collections.Counter()
     for path in folder.glob("snapshot_*.hdf5"):
         with h5py.File(path) as file:
             rows[path.name.partition(".")[0]] += len(file["PartType1/ParticleIDs"])
-    assert rows == {"snapshot_000000": COUNT, "snapshot_000002": COUNT}
+    assert rows == {"snapshot_000000": COUNT, "snapshot_000008": COUNT}
 
 
 def test_only_old_drafts_are_cleared_away(tmp_path):
