@@ -969,11 +969,12 @@ The earlier review missed one path. A damaged server that starts without a whole
 
 It would be as strict, and so justified, if `may_damage` counted a server in `without_journal_` only while `has_whole_journal` is false for it. This verdict is by a model that did not write the change, and it ran nothing.
 
-That last change has been made too: a server counts only while its durable disk has no whole journal. Neither looser form reached the main branch.
+That last change has been made too: a server counts only while its durable disk has no whole journal. Neither looser form reached the main branch. A model that did not write it has read `may_damage` and found the condition met, so the change is justified.
 
 ## A test of leftover parts could not always stage its case
 
 `test_a_run_ends_without_the_parts_of_an_interrupted_writing` needs a snapshot of at least three files, and took that of the first step after a restart. At 1f3f832d it had two, with all 6,000 particles, so the test failed before it had planted anything.
 In 50 crowded runs of six servers, that step had two files 15 times, and the eighth step always had six. The test now uses the eighth. Its check is the same.
 
-Review: pending
+**Justified** (0b8fc157). The old test was wrong to assume three files in the first step after a restart. The new one still plants a third or later part with its receipt, at the last step of a run on two servers, and demands the same exact counts of rows. The six added steps give no earlier chance to tidy, since a part counts as left over only once its snapshot is whole.
+The eighth step is not certain to have three files either, but the test then fails and cannot pass unstaged. The 50 runs are the author's measurement. This verdict is by a model that did not write the change, and it ran nothing.
