@@ -4,7 +4,7 @@ import pytest
 
 from support.consortium import Consortium
 from support.program import wait_until
-from support.stored_steps import alerts_with, full_servers, status_of
+from support.stored_steps import alerts_with, full_servers, pool_of, scheduled_steps, status_of, wait_for_step
 
 RUN = ("--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 3)
 
@@ -35,3 +35,25 @@ def test_kept_steps_have_their_third_copy_on_a_small_disk(tmp_path):
         labs.advance(40)
         labs.operate("pause")
         wait_until(lambda: not full_servers(labs) and status_of(labs)["short_of_copies"]["steps"] == 0, "copies", 30)
+
+
+def test_a_small_disk_that_is_full_already_is_emptied(tmp_path):
+    def stored():
+        return sum(path.stat().st_size for path in tmp_path.glob("a/store/slices.*") if path.exists())
+
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", *RUN, "--steps", 90, "--balance", "fixed")
+        wait_for_step(labs, 90)
+        wait_until(lambda: status_of(labs)["oldest"] == 90, "the recent steps to go")
+        kept = scheduled_steps(labs)
+        sizes = []
+        wait_until(lambda: sizes.append(stored()) or (len(sizes) > 40 and sizes[-1] == sizes[-40]), "its compaction")
+        labs.servers["a"].kill()
+        labs.servers["a"].start("--disk", f"{int(stored() / 0.75 / 0.93 / 1000)}kB")  # A quarter is its reserve.
+        wait_until(lambda: full_servers(labs) == {"a"}, "the small disk to be full")
+        wait_until(lambda: not full_servers(labs), "the small disk to be emptied")
+        assert scheduled_steps(labs) == kept
+        labs.servers.pop("c").kill()
+        labs.operate("resume", "--steps", 130)
+        wait_for_step(labs, 130)
+        assert scheduled_steps(labs)[:len(kept)] == kept

@@ -26,5 +26,9 @@ The fix of the second case does not help the first, whose five labs can do witho
 
 **The cost.** A pool with only two large machines keeps about as many steps as if all of its disks were small. With three large ones in different labs nothing changes, but while one of them is down for over 90 s, the number of kept steps stops growing.
 
-**What is left.** A disk that is full already, as release 0.6 may have left it, is not emptied. A disk that could not hold the run even when empty is ignored. In both cases the run waits if it loses one of two large machines.
-By reading, clients' pins can still fill a small disk, and so can a server that computes far more than its share. Neither was tried.
+**A disk that is full already,** as after a lower `--disk`, was never emptied. A fourth attempt moves kept steps as the third did, but only off a disk that is over 75% full, and only to one that is below 60%.
+The plan for kept steps keeps disks below that share, so a pool in its usual state should move nothing. The pace was not measured again.
+In `test_a_small_disk_that_is_full_already_is_emptied`, such a disk leaves the list of full ones, and the run then goes on without one of its two large machines and keeps all its kept steps.
+
+**What is left.** Only steps that have bases are moved, so a disk that is too full to compact its logs stays full. A disk that could not hold the run even when empty is ignored. In both cases the run waits if it loses one of two large machines.
+By reading, clients' pins can still fill a small disk faster than their steps are moved, and so can a server that computes far more than its share. Neither was tried.

@@ -265,7 +265,7 @@ class RepairPlanner {
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
         add_order({}, fullest, slice.info).set_drop(true);
-      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kReadersShare &&
+      } else if (may_copy && inventory_.at(fullest).used_share > (is_served ? kReadersShare : kCrowdedShare) &&
                  could_drop(slice.info, fullest)) {
         movable_[fullest].push_back(slice);
       }
@@ -281,8 +281,9 @@ class RepairPlanner {
            !is_log(versions_.at(info.version));
   }
 
-  // Visitors lose their steps when the fullest disks have no room, however much the others have. So those disks get
-  // spare copies made elsewhere, and then drop their own. The newest steps go first, as they will stay longest.
+  // Visitors lose their steps when the fullest disks have no room, however much the others have, and a run cannot fall
+  // back on such a disk. So those disks get spare copies made elsewhere, and then drop their own. The newest steps go
+  // first, as they will stay longest.
   void order_moves(ServerId from, const std::vector<HeldSlice>& slices) {
     size_t moves = 0;
     for (auto slice = slices.rbegin(); slice != slices.rend() && moves < kMovesOfAnInventory; ++slice) {
