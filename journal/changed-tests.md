@@ -820,3 +820,9 @@ The change follows a failure, and the margin is narrow, at 4.2%. The remnant has
 The case "near its end" of `test_a_satellite_keeps_its_own_particles_and_takes_no_others` failed too, with 190 against 177. Its passes give 164, 177, 176, 182 and 182, so it gets the same change, and the margin is 4.4%. Two stricter rules for the end of the finder's search changed neither result.
 
 Review: pending
+
+## Large runs of version 13 have a smaller core
+
+`GivesTheKnownAnswerOfEveryVersion` has another answer for version 13, which no release has had.
+
+Review: pending.

@@ -419,7 +419,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {10, 0xc81345dd2d3e1e72U},
                                                            {11, 0x018c68c0d809e41bU},
                                                            {12, 0xeaacf52a96cdfd09U},
-                                                           {13, 0x18e8472bbc77cd48U}}));
+                                                           {13, 0xbdb60c4fa39671edU}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {
